@@ -8,7 +8,6 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 |---|---|
 | partly fixed | [An old etcd member joined a new store, and stopped or split it](bugs/old-etcd-member-returns.md) |
 | partly fixed | [Members with raised terms outvoted the etcd member that had every entry](bugs/raised-terms-outvote-intact-etcd-member.md) |
-| partly fixed | [Replaced workers recovered the store alone, and their new job was lost](bugs/replaced-workers-form-a-quorum.md) |
 | partly fixed | [An etcd member with an earlier disk split the store](bugs/rolled-back-etcd-member-splits-store.md) |
 | fixed | [A bind mount defeated the check of a data volume](bugs/bind-mount-defeats-volume-check.md) |
 | fixed | [Seal, cancel and retry is refused if an upload was validating](bugs/cancel-after-seal-is-final.md) |
@@ -51,6 +50,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A reconciliation discarded the complete upload of a group that had just disconnected](bugs/reconciliation-discards-disconnected-upload.md) |
 | fixed | [A record that arrived between a worker's report and its fence undid a receipt](bugs/record-arrives-between-report-and-fence.md) |
 | fixed | [A replaced worker completed the old placement's quorum, and a succeeded job was lost](bugs/replaced-worker-completes-quorum.md) |
+| fixed | [Replaced workers recovered the store alone, and their new job was lost](bugs/replaced-workers-form-a-quorum.md) |
 | fixed | [`replace-worker` loses committed results and acknowledged uploads](bugs/replacement-destroys-data.md) |
 | fixed | [Replacements of healthy workers lost an upload that was being validated](bugs/replacement-during-validation.md) |
 | fixed | [In a group of 3 S + 2, `replace-worker` took repairable objects for lost](bugs/replacement-ignores-linear-checksums.md) |
@@ -253,7 +253,6 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | partly fixed | [Listing many datasets with `_metadata` took quadratic time](bugs/dataset-check-is-quadratic.md) |
 | partly fixed | [A coordinator that was paused inside a SQLite write blocked the others](bugs/paused-sqlite-writer-blocks-cluster.md) |
 | partly fixed | [Temporary read errors on more than S workers discard finished batches](bugs/read-errors-discard-batches.md) |
-| partly fixed | [Revoked spares block a reconciliation](bugs/revoked-spares-block-recovery.md) |
 | partly fixed | [Restarts in rotation stopped a job for as long as they lasted](bugs/rolling-restarts-stop-job.md) |
 | partly fixed | [An unconfirmed upload or withdrawal made a paused job's status time out](bugs/unconfirmed-upload-blocks-status.md) |
 | partly fixed | [Three unreliable fault tests might show bugs of the system](bugs/unreliable-fault-tests.md) |
@@ -334,6 +333,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A restore ended every coordinator if an unsealed job had a discarded upload](bugs/restore-after-discarded-upload.md) |
 | fixed | [One returning worker's records started endless reconciliations](bugs/returning-worker-repeats-reconciliation.md) |
 | fixed | [An `AsyncClient` timed out on a second event loop](bugs/reused-async-client-times-out.md) |
+| fixed | [Revoked spares block a reconciliation](bugs/revoked-spares-block-recovery.md) |
 | fixed | [`cluster up` fails after a worker was revoked](bugs/revoked-worker-prevents-start.md) |
 | fixed | [A metadata command as root left SQLite files that belonged to root](bugs/root-command-leaves-root-sqlite-file.md) |
 | fixed | [A running batch waited its full timeout on links that were already known to fail](bugs/running-attempt-stalls-on-known-link.md) |

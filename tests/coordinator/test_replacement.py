@@ -1,10 +1,11 @@
 """A replacement never costs an acknowledged upload or a committed result. The group has 6 members and 4 spares."""
 
 import contextlib
+import shutil
 
 import pytest
 
-from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.config import ClusterConfig, WorkerConfig, load_config
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.coordinator.handlers.replacement import assign_spare
 from coded_kmeans.coordinator.state.catalog import Placement
@@ -22,6 +23,12 @@ def cluster():
 def stop_workers(cluster, *indexes):
     cluster.kill_processes("workers", *indexes)
     wait_until(lambda: set(indexes).isdisjoint(cluster.admin.get_cluster_status().responsive_workers))
+
+
+def start_empty_worker(cluster, index, absent_indexes):
+    shutil.rmtree(load_config(cluster.directory / f"workers/{index}/config.toml", WorkerConfig).data_directory)
+    cluster.start_processes(except_workers=absent_indexes)
+    wait_until(lambda: index in cluster.admin.get_cluster_status().responsive_workers)
 
 
 def test_successive_replacements_of_healthy_workers_wait_for_each_repair(cluster):
@@ -70,15 +77,20 @@ def test_group_that_lost_4_of_6_hosts_is_rebuilt_after_its_jobs_are_deleted(clus
     with pytest.raises(RefusedError, match="delete those jobs"):
         cluster.admin.replace_worker(0)
     with Client(cluster.directory / "profiles/admin.toml", timeout_seconds=6) as admin:
-        for operation, argument in [(admin.delete_job, job_id), (admin.replace_worker, 0), (admin.replace_worker, 1)]:
-            with contextlib.suppress(UnavailableError):  # No quorum can confirm them yet.
-                operation(argument)
-    cluster.admin.replace_worker(2)
+        with contextlib.suppress(UnavailableError):  # No quorum can confirm the first changes.
+            admin.delete_job(job_id)
+        with pytest.raises(RefusedError, match=r"needs 3 responsive members .* empty data directory"):
+            admin.replace_worker(0)
+        start_empty_worker(cluster, 3, absent_indexes=[0, 1, 2])
+        with contextlib.suppress(UnavailableError):
+            admin.replace_worker(0)
+    for index in (1, 2):
+        cluster.admin.replace_worker(index)
     assert cluster.admin.replace_worker(3).groups == ((6, 7, 8, 9, 4, 5),)
     cluster.finish_job(cluster.create_job())
 
 
-def test_commands_name_and_delete_the_jobs_of_a_lost_group_after_a_restart(cluster, tmp_path):
+def test_commands_name_the_remedy_and_delete_a_job_of_a_lost_group_after_a_restart(cluster, tmp_path):
     job_id, profile = cluster.create_job(), cluster.directory / "profiles/admin.toml"
     stop_workers(cluster, *range(5))
     cluster.kill_processes("coordinators")
@@ -87,12 +99,12 @@ def test_commands_name_and_delete_the_jobs_of_a_lost_group_after_a_restart(clust
     cluster.launcher.start(detach=False)
     with Client(profile, timeout_seconds=6) as admin:
 
-        def names_job():
+        def names_remedy():
             with pytest.raises(UnavailableError) as raised:
                 admin.replace_worker(0)
-            return job_id in str(raised.value)
+            return "empty data directory" in str(raised.value)
 
-        wait_until(names_job)
+        wait_until(names_remedy)
     with CommandRunner(tmp_path).start_command("job", "delete", job_id, "--profile", profile) as process:
         wait_until(lambda: cluster.run_with_catalog(lambda catalog: catalog.store.get(f"tombstone/{job_id}")))
         process.terminate()  # No quorum can confirm the deletion yet.
@@ -121,8 +133,8 @@ def test_restarted_coordinator_replaces_2_of_4_workers_and_keeps_the_result():
         wait_until(lambda: len({tuple(cluster.list_objects(index, job_id)) for index in range(4)}) == 1)
         cluster.launcher.stop()
         cluster.start_processes(except_workers=[0, 1])
-        admin = Client(cluster.directory / "profiles/admin.toml", timeout_seconds=10)
-        with admin, contextlib.suppress(UnavailableError):
-            admin.replace_worker(0)
+        start_empty_worker(cluster, 1, absent_indexes=[0])
+        assert cluster.admin.replace_worker(0).groups == ((4, 1, 2, 3),)
+        wait_until(lambda: cluster.list_objects(4, job_id) == cluster.list_objects(2, job_id))
         assert cluster.admin.replace_worker(1).groups == ((4, 5, 2, 3),)
         cluster.assert_result(job_id, 2)

@@ -9,9 +9,9 @@ import pytest
 from coded_kmeans.api.objects import is_staged_name
 from coded_kmeans.api.records import compute_upload_id
 from coded_kmeans.coordinator.maintenance.jobs import BLOCKED_TIMEOUT_SECONDS
-from coded_kmeans.coordinator.recovery.reconciler import Reconciler
 from coded_kmeans.errors import RefusedError, UnavailableError
 from tests.simulation.disk import SimulatedDisk
+from tests.simulation.placements import write_unfenced_replacements
 from tests.simulation.recovery import start_recovery_cluster
 from tests.simulation.test_validating_uploads import delay_validation
 
@@ -114,14 +114,11 @@ def test_spare_without_its_volume_is_the_last_choice():
         assert cluster.call("admin", "replace_worker", 0).spare_workers == (6,)
 
 
-def test_former_spare_without_its_volume_stays_trusted(monkeypatch):
-    monkeypatch.setattr(Reconciler, "_list_awaited_workers", lambda *_: [])  # It would prevent the reconciliation.
+def test_former_spare_without_its_volume_stays_trusted():
+    """The generations are those of this release, so the reconciliation does not wait for the unfenced placement."""
     with start_recovery_cluster(group_size=4, spare_count=2) as cluster, ExitStack() as volumes:
         with cluster.stop_machines([cluster.workers[index] for index in (0, 1, 3)]):
-            cluster.advance_time(5)
-            with pytest.raises(UnavailableError):
-                cluster.call("admin", "replace_worker", 0)
-            cluster.call("admin", "replace_worker", 1)
+            write_unfenced_replacements(cluster, [0, 1])
             cluster.finish_job(job_id := cluster.create_job(), "a")
             cluster.coordinators[0].kill()
             for index in (2, 4, 5):

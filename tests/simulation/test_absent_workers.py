@@ -3,19 +3,20 @@
 import asyncio
 import errno
 import re
+from contextlib import nullcontext
 from unittest import mock
 
 import pytest
 
 from coded_kmeans.api.objects import is_staged_name
-from coded_kmeans.cluster.certificates import build_subject
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.recovery.record_merge import JobMerge
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, JOB_PREFIX, Generation
-from coded_kmeans.errors import RefusedError, UnavailableError
+from coded_kmeans.errors import UnavailableError
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from coded_kmeans.worker.shares import ShareStore
+from tests.simulation.placements import convert_generations_to_release_0_4, write_unfenced_replacements
 from tests.simulation.recovery import ROWS, start_recovery_cluster
 from tests.simulation.test_validating_uploads import delay_validation
 
@@ -166,24 +167,20 @@ def test_records_of_only_one_returning_worker_cause_no_endless_reconciliation(ch
             assert cluster.read_record(GENERATION_KEY, Generation).unverified_workers == ()
 
 
-def assert_former_members_form_no_quorum(is_wiped, empty_index=None, has_earlier_disk=False):
+@pytest.mark.parametrize("empty_index", [None, 2, 5])
+def test_workers_that_release_0_4_replaced_do_not_recover_the_store(empty_index):
     with start_recovery_cluster(group_size=4, spare_count=2) as cluster:
-        saved = cluster.empty_store if is_wiped else cluster.save_store()
         former_quorum, new_quorum = ([cluster.workers[index] for index in each] for each in ((0, 1, 3), (2, 4, 5)))
-        earlier_objects = dict(cluster.disks[empty_index].objects) if has_earlier_disk else {}
         with cluster.stop_machines(former_quorum):
-            cluster.advance_time(5)
-            with pytest.raises(UnavailableError):
-                cluster.call("admin", "replace_worker", 0)
-            cluster.call("admin", "replace_worker", 1)
+            write_unfenced_replacements(cluster, [0, 1])
             cluster.finish_job(job_id := cluster.create_job(), "a")
+            convert_generations_to_release_0_4(cluster)
             for machine in new_quorum:
                 machine.kill()
             if empty_index is not None:
                 cluster.disks[empty_index].wipe()
-                cluster.disks[empty_index].objects |= earlier_objects
                 cluster.workers[empty_index].start()
-            cluster.restart_coordinators(saved)
+            cluster.restart_coordinators(cluster.empty_store)
         cluster.advance_time(10)
         absent_indexes = [index for index in (2, 4, 5) if index != empty_index]
         with pytest.raises(UnavailableError, match=re.escape(f"absent workers {absent_indexes}")):
@@ -196,54 +193,16 @@ def assert_former_members_form_no_quorum(is_wiped, empty_index=None, has_earlier
         cluster.assert_result(job_id, "a")
 
 
-def test_replaced_workers_do_not_recover_the_store_alone():
-    assert_former_members_form_no_quorum(is_wiped=True)
-
-
-@pytest.mark.parametrize("empty_index", [2, 5])
-def test_replaced_workers_do_not_recover_the_store_beside_an_empty_member_or_spare(empty_index):
-    assert_former_members_form_no_quorum(is_wiped=True, empty_index=empty_index)
-
-
-def revoke_worker_keys(cluster, indexes):
-    """Simulated workers have no keys, so a restart corresponds to a new one."""
-    for index in indexes:
-        cluster.workers[index].kill()
-    subjects = {f"{each:032x}": f"a key of {build_subject('worker', str(each)).rfc4514_string()}" for each in indexes}
-    cluster.call("admin", "add_revocations", list(subjects), subjects=subjects)
-
-
-def test_recoveries_wait_for_no_revoked_spares():
+@pytest.mark.parametrize("revoked_spares", [(), (4, 5, 6)])
+def test_recovery_from_generations_of_release_0_4_waits_for_the_spares_that_they_do_not_list(revoked_spares):
     with start_recovery_cluster(group_size=4, spare_count=3) as cluster:
         job_id = cluster.create_job()
-        revoke_worker_keys(cluster, [4, 5, 6])
-        for _ in range(2):
+        with cluster.stop_machines(cluster.workers[4:]):
+            convert_generations_to_release_0_4(cluster, revoked_spares)
             cluster.restart_coordinators(cluster.empty_store)
-            assert cluster.get_status(job_id).state == "open"
+            with nullcontext() if revoked_spares else pytest.raises(UnavailableError, match="absent workers"):
+                cluster.get_status(job_id)
         cluster.finish_job(job_id, "a")
-
-
-def test_recovery_waits_for_revoked_spares_that_have_returned_with_new_keys():
-    with start_recovery_cluster(group_size=4, spare_count=3) as cluster:
-        revoke_worker_keys(cluster, [4, 5, 6])
-        for machine in cluster.workers[4:]:
-            machine.start()
-        job_id = cluster.create_job()
-        with cluster.stop_machines(cluster.workers[4:]), pytest.raises(UnavailableError, match="absent workers"):
-            cluster.restart_coordinators(cluster.empty_store)
-            cluster.get_status(job_id)
-
-
-def test_revoked_spare_with_a_new_key_gets_a_position_only_with_the_knowledge_of_a_quorum():
-    with start_recovery_cluster(group_size=4, spare_count=1) as cluster:
-        revoke_worker_keys(cluster, [4])
-        with cluster.stop_machines(cluster.workers[:2]):
-            cluster.workers[4].start()
-            cluster.advance_time(5)
-            with pytest.raises(RefusedError, match=r"spares \[4\] had revoked keys"):
-                cluster.call("admin", "replace_worker", 0)
-        cluster.advance_time(2)
-        assert cluster.call("admin", "replace_worker", 0).groups == ((4, 1, 2, 3),)
 
 
 def test_complete_upload_survives_the_disconnection_of_its_group_during_a_reconciliation(monkeypatch):
@@ -264,27 +223,3 @@ def test_complete_upload_survives_the_disconnection_of_its_group_during_a_reconc
             with cluster.stop_machines([cluster.workers[index] for index in indexes]):
                 cluster.advance_time(3)
         cluster.finish_job(job_id, "ab")
-
-
-def test_spare_that_got_a_new_key_in_an_idle_cluster_rebuilds_its_group():
-    with start_recovery_cluster(group_size=4, spare_count=1) as cluster:
-        revoke_worker_keys(cluster, [4])
-        cluster.workers[4].start()
-        cluster.advance_time(3)
-        for machine in cluster.workers[:2]:
-            machine.kill()
-        cluster.advance_time(5)
-        assert cluster.call("admin", "replace_worker", 0).groups == ((4, 1, 2, 3),)
-
-
-def test_revoked_spare_gets_no_position_while_the_fence_of_its_return_is_unconfirmed():
-    with start_recovery_cluster(group_size=4, spare_count=1) as cluster:
-        revoke_worker_keys(cluster, [4])
-        with cluster.block_links(cluster.coordinators, cluster.workers[:3]):  # Their heartbeats still arrive.
-            cluster.workers[4].start()
-            cluster.advance_time(5)
-            with pytest.raises((RefusedError, UnavailableError)):
-                cluster.call("admin", "replace_worker", 0)
-            assert cluster.read_groups() == ((0, 1, 2, 3),)
-        cluster.advance_time(5)
-        assert cluster.call("admin", "replace_worker", 0).groups == ((4, 1, 2, 3),)

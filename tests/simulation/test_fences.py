@@ -10,6 +10,7 @@ from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Generation
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
 from coded_kmeans.errors import UnavailableError
+from tests.simulation.placements import write_unfenced_replacements
 from tests.simulation.recovery import start_recovery_cluster
 from tests.simulation.test_unconfirmed_changes import (
     back_up_metadata,
@@ -128,8 +129,7 @@ def test_unconfirmed_replacements_of_most_members_undo_no_later_receipt(group_si
     with start_recovery_cluster(group_size=group_size, spare_count=replacement_count) as cluster:
         spares = cluster.workers[group_size:]
         with cluster.stop_machines(cluster.workers[:group_size]):
-            for index in range(replacement_count):
-                send_unconfirmed_request(cluster, "admin", "replace_worker", index)
+            write_unfenced_replacements(cluster, range(replacement_count))
             saved = cluster.save_store()
             for machine in spares:
                 machine.kill()

@@ -14,6 +14,7 @@ from coded_kmeans.coordinator.state.cluster.suspects import SuspectRecord, forma
 from coded_kmeans.errors import CodedKMeansError, NotFoundError, UnavailableError
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
+from tests.simulation.placements import replace_without_quorum, start_empty_workers
 from tests.simulation.recovery import ROWS, start_recovery_cluster
 
 
@@ -414,9 +415,12 @@ def test_restarted_coordinator_rebuilds_a_group_with_one_surviving_worker():
         cluster.restart_coordinators(cluster.save_store())
         revocation_ids = [compute_identity_revocation_id(Identity("holder", "c"))]
         requests = [("delete_job", job_id), ("delete_job", "0" * 16), ("add_revocations", revocation_ids)]
-        for request in requests + [("replace_worker", index) for index in range(3)]:
+        for request in requests:
             with pytest.raises(UnavailableError, match="outcome is unknown"):
                 cluster.call("admin", *request)
+        start_empty_workers(cluster, [3, 4])
+        for index in range(3):
+            replace_without_quorum(cluster, index)
         status = cluster.call("admin", "replace_worker", 3)
         assert (status.groups, list(status.revocation_ids)) == (((6, 7, 8, 9, 4, 5),), revocation_ids)
         assert cluster.call("admin", "list_jobs") == []

@@ -12,6 +12,7 @@ from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Generation
 from coded_kmeans.errors import CodedKMeansError, RefusedError, UnavailableError
 from tests.simulation import metadata
+from tests.simulation.placements import start_empty_workers, write_unfenced_replacements
 from tests.simulation.recovery import CLIENT_TIMEOUT_SECONDS, start_recovery_cluster
 
 
@@ -21,9 +22,7 @@ def test_unconfirmed_replacements_do_not_outrank_a_later_confirmed_placement(sou
     with start_recovery_cluster(spare_count=3) as cluster:
         absent_workers = cluster.workers[6:8]
         with cluster.stop_machines(cluster.workers[:6] + cluster.workers[8:]):
-            for index in range(2):
-                with pytest.raises(UnavailableError, match="outcome is unknown"):
-                    cluster.call("admin", "replace_worker", index)
+            write_unfenced_replacements(cluster, range(2))
             saved = cluster.save_store()
             for machine in absent_workers:
                 machine.kill()
@@ -82,7 +81,7 @@ def send_replacement(cluster):
         ("lost_hosts", "lost for good"),
     ],
 )
-def test_replacement_suggests_a_deletion_only_if_that_would_allow_it(fault, expected_pattern):
+def test_replacement_suggests_empty_workers_only_if_they_would_allow_it(fault, expected_pattern):
     with start_recovery_cluster(spare_count=5) as cluster, contextlib.ExitStack() as stack:
         job_id = cluster.create_job("")
         if fault == "store_outage":
@@ -102,7 +101,10 @@ def test_replacement_suggests_a_deletion_only_if_that_would_allow_it(fault, expe
             with pytest.raises(UnavailableError, match=expected_pattern) as error:
                 request(cluster)
             message = str(error.value)
-            assert (f"delete jobs {job_id}" in message) == ("delete" in message) == (fault == "lost_hosts")
+            assert ("empty data directory" in message) == (fault == "lost_hosts")
+            assert "delete" not in message
+        if fault == "lost_hosts":
+            start_empty_workers(cluster, [3, 4])
         for method, argument in [("delete_job", job_id), *(("replace_worker", index) for index in range(5))]:
             with contextlib.suppress(UnavailableError):  # No quorum can confirm the first changes.
                 cluster.call("admin", method, argument)
@@ -159,10 +161,10 @@ def test_lost_hosts_are_replaced_if_linear_checksums_can_repair_their_shares():
         for machine in cluster.workers[:3]:
             machine.kill()
         cluster.advance_time(8)
-        with pytest.raises(UnavailableError, match="outcome is unknown"):
-            cluster.call("admin", "replace_worker", 0)
-        for index in (1, 2):
+        start_empty_workers(cluster, [2])
+        for index in (0, 1, 2):
             cluster.call("admin", "replace_worker", index)
+            cluster.advance_time(10)
         cluster.finish_job(job_id, "a")
 
 

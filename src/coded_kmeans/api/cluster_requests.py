@@ -67,7 +67,3 @@ class AddRevocations(Message, frozen=True):
     """For the audit log, whose key or identity each id denotes. An id is a digest, so this is not verified."""
     waits_for_copies: bool = True
     """False if a coordinator is revoked, and the client therefore asks the workers itself."""
-
-    def has_worker_subject(self, worker_index: int) -> bool:
-        """Return whether one of `subjects` ends with the RFC 4514 subject of that worker's certificate."""
-        return any(each.endswith(f"CN={worker_index},OU=worker") for each in self.subjects.values())

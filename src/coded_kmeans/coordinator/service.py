@@ -83,7 +83,7 @@ class Coordinator:
                 tasks.create_task(repeat_forever(synchronizer.send_peers, context.registry.link_added, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(maintenance.maintain_jobs, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._apply_deadlines, view.changed, PERIOD_SECONDS))
-                tasks.create_task(repeat_forever(self._maintain_records, ChangeSignal(), RENEWAL_SECONDS))
+                tasks.create_task(repeat_forever(self._finish_deletions, ChangeSignal(), RENEWAL_SECONDS))
                 report_jobs = self._confirmation.report_durable_jobs
                 tasks.create_task(repeat_forever(report_jobs, ChangeSignal(), PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._update_metrics, ChangeSignal(), RENEWAL_SECONDS))
@@ -141,10 +141,6 @@ class Coordinator:
         self._context.clock.log_skews()
         await self._context.suspects.refresh()
         self._last_creation_time = (await self._context.catalog.read(CREATION_KEY, float))[0] or 0.0
-
-    async def _maintain_records(self) -> None:
-        await self._finish_deletions()
-        await self._recovery.fence_returned_spares(self._confirmation.confirm_generation)
 
     async def _finish_deletions(self) -> None:
         """The coordinator that wrote a tombstone may have failed before it deleted the job's records."""

@@ -3,8 +3,6 @@
 from collections.abc import Iterator
 
 from coded_kmeans.api.control import HUNG_MESSAGE
-from coded_kmeans.api.objects import parse_object_name
-from coded_kmeans.api.records import CLUSTER_SCOPE, is_record_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.maintenance.losses import count_required_shares
 from coded_kmeans.coordinator.state.catalog import CREATION_KEY, JOB_PREFIX, TRANSACTION_SIZE, VERSION_KEY, Placement
@@ -42,23 +40,12 @@ def _iterate_complete_objects(context: Context, group_index: int, worker_index: 
                     yield job_id, context.registry.location_masks[name], count_required_shares(context, name, each)
 
 
-def _check_jobs_are_known(context: Context) -> None:
-    """A store that was compared with few workers may lack jobs."""
-    view = context.view
-    record_scopes = {parse_object_name(name)[0] for name in filter(is_record_name, context.registry.location_masks)}
-    job_ids = sorted(record_scopes.difference(view.stored_jobs, view.tombstones, [CLUSTER_SCOPE]))
-    if job_ids or view.generation.state != "active":
-        suggests_deletion = job_ids and not context.registry.awaits_first_connections
-        remedy = f", or delete jobs {', '.join(job_ids[:LISTED_JOB_COUNT])}" if suggests_deletion else ""
-        raise UnavailableError(f"too few workers have reported their records for a replacement; start them{remedy}")
-
-
 async def _read_job_conditions(context: Context) -> dict[str, int]:
     """Refresh the view, and return conditions that fail after any further creation, acknowledgement or commit."""
     _, creation_revision = await context.catalog.read(CREATION_KEY, float)
     await context.view.refresh()
     if not context.view.is_reconciled:
-        _check_jobs_are_known(context)
+        raise UnavailableError("the coordinator must compare the metadata with the workers' records again")
     jobs = context.view.stored_jobs
     conditions = {JOB_PREFIX + job_id: each.revision for job_id, each in jobs.items() if each.job.state != "succeeded"}
     if len(conditions) >= TRANSACTION_SIZE:

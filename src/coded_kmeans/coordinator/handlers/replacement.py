@@ -9,6 +9,7 @@ from coded_kmeans.api.config import ClusterConfig, normalize_operator
 from coded_kmeans.api.messages import Revision
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.redundancy import check_not_isolated, check_redundancy
+from coded_kmeans.coordinator.recovery.placement_fence import is_placement_fenced
 from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, READMISSION_PREFIX, Placement
 from coded_kmeans.coordinator.state.cluster.suspects import format_suspect_key
@@ -17,6 +18,10 @@ from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableErro
 from coded_kmeans.net.interface import Identity
 
 STARTUP_POLL_SECONDS = 0.25
+FENCE_REMEDY = (
+    "start as many of them as are needed on other hosts, each with a new key and an empty data directory "
+    '(see "Rebuild a group" in docs/operator-guide.md)'
+)
 
 
 def assign_spare(
@@ -40,6 +45,7 @@ def assign_spare(
         tuple(tuple(candidates[0] if each == worker_index else each for each in row) for row in placement.groups),
         tuple(each for each in placement.spare_workers if each != candidates[0]),
         (*placement.former_members, (group_index, worker_index)),
+        placement.groups[group_index],
     )
 
 
@@ -52,8 +58,7 @@ def _list_usable_spares(context: Context, placement: Placement) -> list[int]:
     spares = [
         index
         for index in registry.get_responsive_workers(placement.spare_workers)
-        if index not in context.view.generation.unusable_spares
-        and all(registry.links[index].objects.isdisjoint(progress.live_objects) for progress in jobs)
+        if all(registry.links[index].objects.isdisjoint(progress.live_objects) for progress in jobs)
     ]
     heartbeats = {index: registry.links[index].heartbeat for index in spares}
     free_bytes = {index: -1 if each.write_error else each.free_bytes for index, each in heartbeats.items()}
@@ -67,6 +72,24 @@ def _check_spares_are_reachable(context: Context, placement: Placement) -> None:
     for index, record in context.view.coordinators.items():
         if index != context.index and (spares := sorted(unresponsive.intersection(record.responsive_spares))):
             raise UnavailableError(f"spare workers {spares} answer coordinator {index}, but not {context.index}")
+
+
+def _check_fence_is_possible(context: Context, placement: Placement, members: Sequence[int]) -> None:
+    """Raise unless the previous replacement has its fence, and enough of the group's `members` can store the next."""
+    absent = set(members).difference(context.registry.get_responsive_workers(members))
+    if (responsive_count := len(members) - len(absent)) < context.read_quorum:
+        reason = (
+            f"a replacement needs {context.read_quorum} responsive members of the group, and it has {responsive_count}"
+        )
+        for index, record in context.view.coordinators.items():
+            if index != context.index and len(set(members) - set(record.unresponsive_workers)) >= context.read_quorum:
+                raise UnavailableError(f"{reason} at coordinator {context.index}, but more at coordinator {index}")
+        raise RefusedError(f"{reason}; start workers {sorted(absent)}, or, if they are lost for good, {FENCE_REMEDY}")
+    if not is_placement_fenced(context, placement):
+        raise UnavailableError(
+            f"the replacement of worker {placement.former_members[-1][1]} must first be stored by "
+            f"{context.read_quorum} of workers {list(placement.earlier_members)}; start them with writable disks"
+        )
 
 
 def _check_worker_index(context: Context, worker_index: int) -> None:
@@ -119,13 +142,10 @@ async def _write_replacement(
         check_not_isolated(context)
         if not (spares := _list_usable_spares(context, placement)):
             _check_spares_are_reachable(context, placement)
-            revoked = context.registry.get_responsive_workers(context.view.generation.unusable_spares)
-            raise RefusedError(
-                "no spare worker is responsive and free of the shares of current jobs"
-                + (f"; spares {revoked} had revoked keys, and need a quorum of every group first" if revoked else "")
-            )
+            raise RefusedError("no spare worker is responsive and free of the shares of current jobs")
         changed = assign_spare(placement, context.cluster, worker_index, spares)
         conditions = {PLACEMENT_KEY: revision, **await check_redundancy(context, placement, worker_index)}
+        _check_fence_is_possible(context, placement, changed.earlier_members)
         [spare_index] = set(placement.spare_workers) - set(changed.spare_workers)
         entry = create_entry(context, actor, "replace_worker", worker_index=worker_index, spare_index=spare_index)
         records = {PLACEMENT_KEY: changed, format_suspect_key(worker_index): None, **entry, **fence.create_records()}

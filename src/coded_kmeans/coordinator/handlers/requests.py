@@ -1,7 +1,5 @@
 """A coordinator's answers to clients. Every read reflects all transactions that completed before it."""
 
-import contextlib
-
 from coded_kmeans.api.audit import ListAuditEntries
 from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.messages import Done, GetRevision, Message
@@ -26,7 +24,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.cluster_status import get_cluster_status
 from coded_kmeans.coordinator.handlers.creation import create_job
 from coded_kmeans.coordinator.handlers.job_queries import JobQueries
-from coded_kmeans.coordinator.handlers.replacement import readmit_worker, replace_worker
+from coded_kmeans.coordinator.handlers.replacement import FENCE_REMEDY, readmit_worker, replace_worker
 from coded_kmeans.coordinator.handlers.revocations import add_revocations
 from coded_kmeans.coordinator.handlers.upload_status import get_upload_settings, list_own_uploads
 from coded_kmeans.coordinator.handlers.uploads import UploadService
@@ -44,8 +42,6 @@ def _count_required_reports(context: Context, request: CoordinatorRequest) -> in
     match request:
         case ChangeJob(action="delete") | AddRevocations() | GetRevision():
             return 0
-        case ReplaceWorker():
-            return context.cluster.fault_threshold + 1 if context.view.stored_jobs else 0
     return context.read_quorum
 
 
@@ -108,8 +104,7 @@ class RequestHandler:
         return response, b""
 
     async def _check_reports(self, request: CoordinatorRequest) -> None:
-        job_ids = ", ".join(self._context.view.stored_jobs) if isinstance(request, ReplaceWorker) else ""
-        remedy = f"delete jobs {job_ids}" if job_ids else ""
+        remedy = FENCE_REMEDY if isinstance(request, ReplaceWorker) else ""
         await self._recovery.check_reports(_count_required_reports(self._context, request), remedy=remedy)
 
     async def _check_same_store(self, request: CoordinatorRequest, reset_count: int) -> None:
@@ -139,18 +134,8 @@ class RequestHandler:
                 await self._confirmation.confirm_change(CLUSTER_SCOPE)
                 await self._recovery.fence_absent_workers(self._confirmation.confirm_generation)
                 await self._confirmation.confirm_generation()
-            case AddRevocations(waits_for_copies=True) as revocations, _:
+            case AddRevocations(waits_for_copies=True) | ReadmitWorker(), _:
                 await self._confirmation.confirm_change(CLUSTER_SCOPE)
-                await self._fence_revoked_spares(revocations)
-            case ReadmitWorker(), _:
-                await self._confirmation.confirm_change(CLUSTER_SCOPE)
-
-    async def _fence_revoked_spares(self, request: AddRevocations) -> None:
-        """A spare that is still connected has a new key."""
-        spares = list(filter(request.has_worker_subject, self._context.view.placement.spare_workers))
-        if revoked := set(spares).difference(self._context.registry.get_responsive_workers(spares)):
-            await self._recovery.fence_absent_workers(self._confirmation.confirm_generation, revoked_spares=revoked)
-            await self._confirmation.confirm_generation()
 
     async def _confirm_job_change(self, job_id: str) -> None:
         """Confirm a change that an earlier, unconfirmed one could undo."""
@@ -199,8 +184,6 @@ class RequestHandler:
                 await lifecycle.extend_job(context, peer, job_id, cutoff, revision)
                 return Done()
             case "admin", ReplaceWorker(worker_index, revision):
-                with contextlib.suppress(UnavailableError):  # The other spares need no fence.
-                    await self._recovery.fence_returned_spares(self._confirmation.confirm_generation)
                 await replace_worker(context, peer, worker_index, revision)
                 return await get_cluster_status(context, peer, self._recovery)
             case "admin", ReadmitWorker(worker_index, revision):

@@ -8,6 +8,7 @@ from collections.abc import Mapping
 
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import Placement
+from coded_kmeans.mpc.runtime.messages import build_mask
 
 
 def _extends_placement(later: Placement, earlier: Placement) -> bool:
@@ -22,24 +23,33 @@ def _extends_placement(later: Placement, earlier: Placement) -> bool:
     )
 
 
+def _may_have_taken_effect(context: Context, placement: Placement, lacking_workers: int) -> bool:
+    """Return whether the bitmap `lacking_workers` leaves that possible, if S of them may have lost their copies.
+
+    A fence suffices, since a confirmed replacement may have followed it. Earlier releases had none, and Q copies.
+    """
+    if placement.earlier_members:
+        return (lacking_workers & build_mask(placement.earlier_members)).bit_count() < context.cluster.group.quorum
+    return max(context.count_members(lacking_workers, placement)) < context.read_quorum
+
+
 def select_placement(
     context: Context, latest_masks: Mapping[Placement, int], generation_masks: list[int], is_outdated: bool
 ) -> Placement:
-    """Return the last placement of the branch that may have been confirmed.
+    """Return the last placement of the branch that may have taken effect.
 
-    Each mask has the workers whose latest placement or generation it is. `generation_masks` starts with the latest.
+    Each bitmap has the workers whose latest placement or generation it is. `generation_masks` starts with the latest.
     With `is_outdated`, the workers know a later generation than the store.
     """
     stored = context.view.placement
     ranks: dict[Placement, tuple[bool, int, bool]] = {}
     for placement in (*latest_masks, stored):
-        holders = sum(mask for each, mask in latest_masks.items() if _extends_placement(each, placement))
+        copies = sum(bitmap for each, bitmap in latest_masks.items() if _extends_placement(each, placement))
         is_stored = _extends_placement(stored, placement)
-        # S members may have missed a confirmed placement, and S may have lost it. An empty disk is no evidence.
-        lacking_count = max(context.count_members(sum(generation_masks) & ~holders, placement))
-        if (holders and lacking_count < context.read_quorum) or (is_stored and not is_outdated):
-            has_latest_generation = bool(holders & sum(generation_masks[:1]))
-            ranks[placement] = has_latest_generation, sum(context.count_members(holders, placement)), is_stored
+        lacking_workers = sum(generation_masks) & ~copies  # An empty disk is no evidence.
+        if (copies and _may_have_taken_effect(context, placement, lacking_workers)) or (is_stored and not is_outdated):
+            has_latest_generation = bool(copies & sum(generation_masks[:1]))
+            ranks[placement] = has_latest_generation, sum(context.count_members(copies, placement)), is_stored
     selected = Placement.create_initial(context.cluster)
     for placement in sorted(ranks, key=ranks.__getitem__, reverse=True):
         if _extends_placement(placement, selected):

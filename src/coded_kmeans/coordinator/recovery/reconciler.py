@@ -60,7 +60,12 @@ class Reconciler:
         return min(self._context.count_members(workers, placement)) >= self._context.cluster.group.quorum
 
     def _list_awaited_workers(self, reporting: int, placement: Placement, generation: Generation) -> list[int]:
-        """Return the absent spares and members if they and S emptied workers could have confirmed a later placement."""
+        """Return the absent spares and members if they and S emptied workers could have confirmed a later placement.
+
+        Only a replacement of release 0.4.0, which had no fence, can be unknown to a quorum of the earlier members.
+        """
+        if generation.has_placement_fences:
+            return []
         cluster, empty_workers = self._context.cluster, reporting
         for _, _, holders in self._table.iterate_generations():
             empty_workers &= ~holders
@@ -145,9 +150,7 @@ class Reconciler:
                     for version in each.keys() - accepted[scope].keys():
                         trusted &= ~each[version] if self._table.is_divergent(scope, [version]) else -1
                 generation = replace(generation, fence_count=0, spare_count=None, snapshot_number=None)
-                generation = replace(
-                    generation, revoked_spares=previous.revoked_spares, returned_spares=previous.returned_spares
-                )
+                generation = replace(generation, has_placement_fences=True)
                 ballots = Votes(cluster_masks, {}).list_versions("ballot")
                 await self._store_ballot(number := max([previous.number, *(int(suffix) for suffix, _ in ballots)]))
                 await self._activate_generation(replace(generation, number=number + 1), trusted, fence)

@@ -10,7 +10,7 @@ import contextlib
 import logging
 import secrets
 import weakref
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 
 from msgspec.structs import replace
 
@@ -206,21 +206,10 @@ class Recovery:
         await self.fence_absent_workers(confirm_generation, self._context.view.generation.number + 2)
         await confirm_generation()
 
-    def _list_returned_spares(self) -> list[int]:
-        """Return the revoked spares that have connected with new keys, if a quorum of each group can learn of that."""
-        context = self._context
-        spares = context.registry.get_responsive_workers(context.view.generation.unusable_spares)
-        return spares if spares and all(map(context.has_quorum, range(context.cluster.group_count))) else []
-
-    async def fence_returned_spares(self, confirm_generation: Callable[[], Awaitable[None]]) -> None:
-        """Make those spares usable while that is possible: a replacement may follow the loss of a quorum."""
-        if self._list_returned_spares():
-            await self.fence_absent_workers(confirm_generation)
-
     def _is_fenced(self) -> bool:
         view = self._context.view
         is_placement_fenced = view.generation.spare_count == len(view.placement.spare_workers)
-        return self._fenced_epoch == view.epoch and is_placement_fenced and not self._list_returned_spares()
+        return self._fenced_epoch == view.epoch and is_placement_fenced
 
     @contextlib.asynccontextmanager
     async def _lock_fences(self) -> AsyncIterator[None]:
@@ -236,22 +225,19 @@ class Recovery:
                 raise
 
     async def fence_absent_workers(
-        self,
-        confirm_generation: Callable[[], Awaitable[None]],
-        minimum_number: int = 0,
-        revoked_spares: Collection[int] = (),
+        self, confirm_generation: Callable[[], Awaitable[None]], minimum_number: int = 0
     ) -> None:
         """Increase the generation number, and mark the workers that have not reported as unverified.
 
         No quorum reveals a rollback of unconfirmed changes. Their copies on an absent worker, in the network or in a
         snapshot must not undo a later change. A fence follows only a generation that `confirm_generation` has found on
         a quorum, so no number that a rollback removes exceeds the next one. Each epoch therefore needs two increases,
-        of which the first may be an activation. Each new placement needs a fence too, as do `revoked_spares`.
+        of which the first may be an activation. Each new placement needs a fence too.
         """
         context, view = self._context, self._context.view
         async with self._lock_fences():
             reported_epoch = None
-            while (needs_reports := not self._is_fenced()) or view.generation.number < minimum_number or revoked_spares:
+            while (needs_reports := not self._is_fenced()) or view.generation.number < minimum_number:
                 epoch, placement = view.epoch, view.placement
                 if needs_reports and reported_epoch != epoch:
                     reported_epoch = epoch
@@ -265,7 +251,6 @@ class Recovery:
                 generation = view.generation
                 workers = {index for _, index in placement.former_members}.union(*placement.groups)
                 absent = workers.difference(iterate_mask(self._compared_workers)) if needs_reports else set()
-                spares = set(generation.revoked_spares).difference(self._list_returned_spares()).union(revoked_spares)
                 generation = replace(
                     generation,
                     number=generation.number + 1,
@@ -274,11 +259,9 @@ class Recovery:
                     previous_fence_id=generation.fence_id,
                     spare_count=len(placement.spare_workers),
                     unverified_workers=tuple(sorted(absent.union(generation.unverified_workers))),
-                    revoked_spares=tuple(sorted(spares)),
-                    returned_spares=tuple(each for each in generation.revoked_spares if each not in spares),
+                    has_placement_fences=True,
                 )
                 if await context.catalog.write({GENERATION_KEY: revision}, {GENERATION_KEY: generation}):
-                    revoked_spares = ()
                     if epoch in (self._increased_epoch, self._reconciler.activation_epoch):
                         self._fenced_epoch = epoch
                     self._increased_epoch = epoch

@@ -11,8 +11,9 @@ from coded_kmeans.api.record_versions import RecordVersion, get_record_scope
 from coded_kmeans.api.records import CLUSTER_SCOPE, Commit, Manifest, Seal, encode_record
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.fences import create_generation_copy
+from coded_kmeans.coordinator.recovery.placement_fence import find_placement_receivers
 from coded_kmeans.coordinator.recovery.record_table import ExpectedRecords, RecordTable
-from coded_kmeans.coordinator.state.catalog import Generation
+from coded_kmeans.coordinator.state.catalog import Generation, Placement
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 
@@ -110,7 +111,10 @@ class RecordPublisher:
                 receivers &= ~build_mask(context.view.generation.unverified_workers)
             if receivers and get_record_scope(name) != CLUSTER_SCOPE:
                 receivers &= generation_holders  # After a rollback, a number that no worker holds is used again.
+            if receivers and isinstance(record, Placement):
+                receivers &= find_placement_receivers(context, record)
             if receivers and is_generation:  # It makes a reconciliation trust the other copies.
+                receivers &= self._get_cluster_record_holders("placement")
                 for holders in self.table.find_divergent_scopes().values():
                     receivers &= ~holders
             if receivers and isinstance(record, Commit):  # A commit must never lie beside another seal.

@@ -127,6 +127,8 @@ class Placement(msgspec.Struct, frozen=True):
     spare_workers: tuple[int, ...]
     former_members: tuple[tuple[int, int], ...] = ()
     """The group index and worker index of each replaced worker."""
+    earlier_members: tuple[int, ...] = ()
+    """The group before the latest replacement, which these workers fence. Empty if an earlier release made it."""
 
     @classmethod
     def create_initial(cls, cluster: ClusterConfig) -> "Placement":
@@ -157,13 +159,9 @@ class Generation(msgspec.Struct, frozen=True):
     snapshot_number: int | None = None
     """From a restore until the activation: the `number` at the backup, or 0 for an earlier release's snapshot."""
     revoked_spares: tuple[int, ...] = ()
-    """They get no position until a fence finds them connected with new keys, so no reconciliation waits for them."""
-    returned_spares: tuple[int, ...] = ()
-    """Those that this generation removes from `revoked_spares`. Only the next fence proves that a quorum knows that."""
-
-    @property
-    def unusable_spares(self) -> tuple[int, ...]:
-        return self.revoked_spares + self.returned_spares
+    """Written by release 0.4.0, which gave these spares no position."""
+    has_placement_fences: bool = False
+    """Whether every later replacement has a fence. False if release 0.4.0 wrote the generation."""
 
     @property
     def content_number(self) -> int:
