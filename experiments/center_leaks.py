@@ -15,7 +15,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from coded_kmeans.lloyd.parameters import DEFAULT_MINIMUM_RELEASE_SIZE, SEEDING_VERSION, JobParameters
+from coded_kmeans.lloyd.parameters import DEFAULT_MINIMUM_RELEASE_SIZE, JobParameters
 from coded_kmeans.lloyd.quantization import quantize_rows
 from coded_kmeans.lloyd.reference import Reference
 
@@ -62,7 +62,6 @@ def create_parameters(dataset):
         precision_bits=16,
         lower_bounds=(-upper if dataset == "student" else 0.0,) * FEATURE_COUNT,
         upper_bounds=(upper,) * FEATURE_COUNT,
-        seeding_version=SEEDING_VERSION,
     )
 
 

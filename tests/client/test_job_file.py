@@ -23,7 +23,6 @@ def write_job(directory, encoding="utf-8", newline="\n", **overrides):
 
 def test_defaults_and_scalar_bounds(tmp_path):
     expected = JobParameters(
-        seeding_version=2,
         cluster_count=3,
         iteration_count=20,
         precision_bits=16,

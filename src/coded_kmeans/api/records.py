@@ -358,4 +358,9 @@ def decode_record(data: bytes | memoryview, record_type: type[Record]) -> Record
         raise CodedKMeansError(
             f"a record has format version {data[0]}; this release reads 1 to {RECORD_FORMAT_VERSION}"
         )
+    if data[0] < 4 and record_type in (JobRecord, Seal):  # These formats predate the field `seeding_version`.
+        match fields := msgspec.msgpack.decode(data[1:]):
+            case {"parameters": dict(parameters)} | {"job": {"parameters": dict(parameters)}}:
+                parameters.setdefault("seeding_version", 1)
+        return msgspec.convert(fields, record_type)
     return msgspec.msgpack.decode(data[1:], type=record_type)

@@ -27,7 +27,7 @@ from coded_kmeans.client.sources.source_files import hash_column_names
 from coded_kmeans.client.withheld_centers import replace_withheld_centers
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import MAX_CLUSTER_COUNT, MAX_FEATURE_COUNT, check_parameters
-from coded_kmeans.lloyd.parameters import DEFAULT_MAXIMUM_CLIPPED_FRACTION, SEEDING_VERSION, JobParameters
+from coded_kmeans.lloyd.parameters import DEFAULT_MAXIMUM_CLIPPED_FRACTION, JobParameters
 from coded_kmeans.lloyd.quantization import NUMERIC_KINDS, check_rows, dequantize_centers, quantize_rows
 from coded_kmeans.lloyd.transforms import TransformTable, have_same_units, parse_transforms
 
@@ -126,7 +126,6 @@ class JobSpec:
             expected_row_count=expected_row_count,
             transforms=parse_transforms(transforms, feature_names, feature_count),
             seed=_convert_integer("seed", seed),
-            seeding_version=SEEDING_VERSION,
         )
         check_parameters(parameters)
         valid_centers = None if centers is None else _validate_centers(centers, parameters)

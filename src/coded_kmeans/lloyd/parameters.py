@@ -44,8 +44,8 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
     """One per feature, or empty. Only clients apply them, with `RowTransformer`; `Reference` takes transformed rows."""
     seed: int = 0
     """Of k-means++. It has no effect on a job that starts from other centers."""
-    seeding_version: int = 1
-    """Of k-means++ and of warm starts. The default is that of the jobs of releases before 0.4.0, which record none."""
+    seeding_version: int = SEEDING_VERSION
+    """Of k-means++ and of warm starts. Only a job that an earlier release created has another one."""
 
     @property
     def feature_count(self) -> int:

@@ -89,7 +89,7 @@ def plan_job(
     from coded_kmeans.api.config import DEFAULT_MEMORY_BUDGET_BYTES, ClusterConfig
     from coded_kmeans.coding.group import choose_groups
     from coded_kmeans.lloyd.limits import MAX_FEATURE_COUNT
-    from coded_kmeans.lloyd.parameters import SEEDING_VERSION, JobParameters
+    from coded_kmeans.lloyd.parameters import JobParameters
     from coded_kmeans.planning.prediction import predict_job
     from coded_kmeans.planning.workload import Workload
 
@@ -125,7 +125,6 @@ def plan_job(
         precision_bits=job_options.precision_bits,
         lower_bounds=(0.0,) * shape.feature_count,
         upper_bounds=(1.0,) * shape.feature_count,
-        seeding_version=SEEDING_VERSION,
     )
     workload = Workload(cluster, parameters, data.holder_row_counts)
     prediction = dataclasses.asdict(predict_job(workload, machine, paused_count, operator_count))

@@ -75,7 +75,7 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
     encodings = request.initial_centers
     if encodings and request.initial_centers_from_job is not None:
         raise InvalidInputError("initial_centers_from_job excludes stored initial_centers")
-    if not encodings and parameters.seeding_version != SEEDING_VERSION:
+    if parameters.seeding_version != SEEDING_VERSION:
         raise InvalidInputError(f"seeding_version must be {SEEDING_VERSION}, got {parameters.seeding_version}")
     warm_start = await plan_warm_start(context, request)
     if len(encodings) not in (0, cluster.group_count) or not all(
