@@ -111,6 +111,7 @@ Each file records one design decision: the problem, the options with their figur
 - [feature-transforms.md](feature-transforms.md): One scaling of the features for all holders
 - [holder-report.md](holder-report.md): A holder's view of the result's quality
 - [fraud-scores.md](fraud-scores.md): Which score finds which kind of fraud
+- [center-estimates.md](center-estimates.md): Scoring rows beside a withheld center
 
 ## Testing
 

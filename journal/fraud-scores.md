@@ -25,8 +25,8 @@ The pooled cluster size would be a better score, but it is secret. The holder's 
 
 ## Withheld clusters
 
-`score` has no center for a withheld cluster, so its rows get the nearest released one and a high distance, as the group of 5 shows.
-`labels.parquet` has their true label, and therefore their true fraction.
+`score` has no center for a withheld cluster, so its rows get the distance to the nearest released one, which is high, as the group of 5 shows.
+`labels.parquet` has their true label, and therefore their true fraction. `score` later got [estimates](center-estimates.md) for that.
 
 `result.json` had no bounds or precision, without which a label is not exact. Format version 3 stores the parameters. An earlier download loads with
 its job file, which is checked against the stored pairs of quantized and real centers.

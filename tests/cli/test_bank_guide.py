@@ -58,7 +58,8 @@ def test_guide_runs_as_written(runner, shell, tmp_path):
     expected_fractions = (np.bincount(expected_labels) / 10_000)[expected_labels]
     np.testing.assert_array_equal(labels["own_cluster_fraction"], expected_fractions)
     columns = ["account_id", "cluster_label", "center_distance", "own_cluster_fraction"]
-    assert pq.read_table(tmp_path / "scores.parquet").rename_columns(columns) == labels.select(columns)
+    scores = pq.read_table(tmp_path / "scores.parquet").drop_columns(["is_center_estimated", "is_label_uncertain"])
+    assert scores.rename_columns(columns) == labels.select(columns)
     with Client(tmp_path / NORTH[1]) as client:
         result = client.download("nightly")
         assert {upload.clipped_value_count for upload in client.get_status("nightly").uploads} == {0}

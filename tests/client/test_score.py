@@ -66,6 +66,8 @@ def test_fraction_counts_the_uploaded_rows_and_not_the_scored_ones():
         "label": [1, 1, 1, 2],
         "center_distance": [10, 3, 0, 50],
         "own_cluster_fraction": [0.2, 0.2, 0.2, 0.4],
+        "is_center_estimated": [False] * 4,
+        "is_label_uncertain": [False] * 4,
     }
 
 
@@ -100,11 +102,15 @@ def test_command_scores_csv_without_a_cluster(tmp_path):
     with CommandRunner(tmp_path).start_command("score", "result", "rows.csv", *options) as process:
         assert process.communicate() == (
             "Saved the scores of 2 rows to new/scores.parquet\n",
-            "warning: clusters [1] are withheld, so no row is assigned to them\n",
+            "warning: clusters [1] are withheld, so no row is assigned to them, and every label is uncertain "
+            "(is_label_uncertain); for private estimates, download with --verify (verify_result) "
+            "and the uploaded rows\n",
         )
     assert pq.read_table(tmp_path / "new/scores.parquet").to_pydict() == {
         "id": ["007", "008"],
         "label": [0, 2],
         "center_distance": [12.5, 90],
         "own_cluster_fraction": [0.4, 0.4],
+        "is_center_estimated": [False, False],
+        "is_label_uncertain": [True, True],
     }

@@ -18,29 +18,39 @@ from numpy.typing import NDArray
 
 from coded_kmeans.api.job_references import compute_job_date
 from coded_kmeans.api.requests import JobSummary
+from coded_kmeans.client.center_estimates import Prediction, Predictor, UploadStatistics, estimate_centers
 from coded_kmeans.client.job_file import JobSpec, load_job
 from coded_kmeans.client.output_directory import StagedFiles, check_outside_inputs, replace_files, report_write_errors
-from coded_kmeans.client.saved_result import JOB_TIME_KEYS, RESULT_FORMAT_VERSION, read_saved_result, read_summary
-from coded_kmeans.client.scoring import ScoredBlock, Scorer
+from coded_kmeans.client.saved_result import (
+    ESTIMATES_NAME,
+    JOB_TIME_KEYS,
+    RESULT_FORMAT_VERSION,
+    SavedEstimates,
+    compute_result_digest,
+    read_estimates,
+    read_saved_result,
+    read_summary,
+)
+from coded_kmeans.client.scoring import Scorer, count_labels
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.source_files import UploadData, check_files_are_unchanged, list_paths, open_job_sources
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.lloyd.layout import WITHHELD
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.quantization import dequantize_centers
 from coded_kmeans.lloyd.transforms import invert_transforms
 from coded_kmeans.storage.files import open_atomic_file
 
 if TYPE_CHECKING:
     import pyarrow as pa
 
-COUNTED_LABEL_COUNT = 2**20
-"""Per call of `np.bincount`, which copies its input to int64."""
 LABELS_NAME = "labels.npy"
 LABEL_DIRECTORY_NAME = "labels"
 LABEL_TABLE_NAME = "labels.parquet"
 INPUT_UNIT_CENTERS_NAME = "centers_in_input_units.npy"
 CENTER_NAMES = "centers.npy", "quantized_centers.npy", INPUT_UNIT_CENTERS_NAME
-DOWNLOAD_NAMES = *CENTER_NAMES, LABELS_NAME, LABEL_TABLE_NAME
+DOWNLOAD_NAMES = *CENTER_NAMES, LABELS_NAME, LABEL_TABLE_NAME, ESTIMATES_NAME
+VERIFICATION_HINT = "for private estimates, download with --verify (verify_result) and the uploaded rows"
 
 
 @dataclass(frozen=True, eq=False, kw_only=True)
@@ -62,6 +72,8 @@ class Result:
     """Views of `labels_` by upload name, in the same order."""
     column_digest: str | None = field(default=None, repr=False)
     """Of the column names of the job's uploads, if they were tables that were matched by position."""
+    statistics_by_upload: dict[str, UploadStatistics] = field(default_factory=dict, repr=False)
+    """Private. If a center is withheld, `verify_result` adds the upload that it has verified."""
 
     @classmethod
     def load(cls, directory: str | os.PathLike[str], *, job: JobSpec | str | os.PathLike[str] | None = None) -> Self:
@@ -70,7 +82,7 @@ class Result:
             job = load_job(job)
         saved = read_saved_result(Path(directory), job.parameters if job else None)
         row_counts = {upload.name: upload.row_count for upload in saved.summary.uploads}
-        return cls(
+        result = cls(
             job_id=saved.summary.job_id,
             job=saved.summary.job,
             parameters=saved.parameters,
@@ -82,20 +94,25 @@ class Result:
             labels_by_upload=dict(zip(row_counts, split_labels(saved.labels, list(row_counts.values())), strict=True)),
             column_digest=saved.summary.column_digest,
         )
+        if result.withheld_clusters:
+            add_saved_statistics(result, Path(directory))
+        return result
 
     @cached_property
     def own_cluster_fractions(self) -> NDArray[np.float64]:
         """By cluster, the part of this holder's uploaded rows that has its label. Withheld clusters are included."""
-        counts = np.zeros(self.parameters.cluster_count, np.int64)
-        for start in range(0, len(self.labels_), COUNTED_LABEL_COUNT):
-            labels = self.labels_[start : start + COUNTED_LABEL_COUNT]
-            counts += np.bincount(labels, minlength=len(counts))[: len(counts)]
-        return counts / len(self.labels_)
+        return count_labels(self.labels_, self.parameters.cluster_count) / len(self.labels_)
 
     @property
     def withheld_clusters(self) -> list[int]:
         """The indexes of the centers that the job does not release, because they could reveal a row."""
         return list_withheld_clusters(self.quantized_centers)
+
+    @property
+    def private_center_estimates(self) -> dict[int, NDArray[np.float64]]:
+        """By withheld cluster, the mean of this holder's verified rows in it, in transformed units. It may be a row."""
+        estimates = estimate_centers(self.quantized_centers, self.statistics_by_upload.values())
+        return {cluster: dequantize_centers(estimate, self.parameters) for cluster, estimate in estimates.items()}
 
     @property
     def duplicate_clusters(self) -> list[list[int]]:
@@ -108,24 +125,31 @@ class Result:
         return invert_transforms(self.cluster_centers_, self.parameters.transforms)
 
     def predict(self, data: UploadData) -> NDArray[np.int32]:
-        """Return each row's nearest released center, locally, with the job's transforms, validation and tie rule."""
-        return np.concatenate([np.empty(0, np.int32), *(block.labels for block in self._score_rows(data))])
+        """Return each row's nearest center, locally, with the job's transforms, validation and tie rule.
+
+        `private_center_estimates` replace withheld centers. Only `score` marks the labels that may then be wrong.
+        """
+        return np.concatenate([np.empty(0, np.int32), *(each.labels for each in self._score_rows(data))])
 
     def compute_distances(self, data: UploadData) -> NDArray[np.float64]:
-        """Return each row's Euclidean distance to the center that `predict` selects, in transformed units.
+        """Return each row's Euclidean distance to the nearest released center, in transformed units.
 
         Values are not clipped for the distance, so an outlier keeps its full score.
         """
-        return np.concatenate([np.empty(0), *(block.distances for block in self._score_rows(data))])
+        return np.concatenate([np.empty(0), *(each.block.distances for each in self._score_rows(data))])
 
     def score(self, data: UploadData, *, id_column: str | None = None) -> "pa.Table":
-        """Return each row's `id_column`, `label` as by `predict`, `center_distance` and `own_cluster_fraction`."""
+        """Return each row's `id_column`, `label` as by `predict`, `center_distance` and `own_cluster_fraction`.
+
+        `is_center_estimated` marks the labels of withheld clusters, and `is_label_uncertain` those that this holder's
+        verified rows do not support. Both are false in every row if no center is withheld.
+        """
         import pyarrow as pa  # Importing pyarrow is slow.
 
         from coded_kmeans.client.score_tables import create_score_tables
 
-        blocks, metadata = self._score_rows(data, id_column), create_table_metadata(self)
-        return pa.concat_tables(create_score_tables(blocks, self.own_cluster_fractions, id_column, metadata))
+        predictions, metadata = self._score_rows(data, id_column), create_table_metadata(self)
+        return pa.concat_tables(create_score_tables(predictions, self.own_cluster_fractions, id_column, metadata))
 
     def save_scores(
         self, data: UploadData, output_file: str | os.PathLike[str], *, id_column: str | None = None
@@ -135,24 +159,28 @@ class Result:
 
         if (path := Path(output_file)).suffix.lower() != ".parquet":
             raise InvalidInputError(f"{path}: the output file must end in .parquet")
-        blocks, metadata = self._score_rows(data, id_column), create_table_metadata(self)
+        predictions, metadata = self._score_rows(data, id_column), create_table_metadata(self)
         check_outside_inputs(path, data)
         with report_write_errors(path):
             return write_score_tables(
-                create_score_tables(blocks, self.own_cluster_fractions, id_column, metadata), path
+                create_score_tables(predictions, self.own_cluster_fractions, id_column, metadata), path
             )
 
-    def _score_rows(self, data: UploadData, id_column: str | None = None) -> Iterator[ScoredBlock]:
-        if len(withheld_clusters := self.withheld_clusters) == len(self.quantized_centers):
-            raise CodedKMeansError(f"cannot predict: every center of iteration {self.iteration} is withheld")
-        if withheld_clusters:
-            warnings.warn(f"clusters {withheld_clusters} are withheld, so no row is assigned to them", stacklevel=3)
+    def _score_rows(self, data: UploadData, id_column: str | None = None) -> Iterator[Prediction]:
+        if len(self.withheld_clusters) == len(self.quantized_centers) and not self.private_center_estimates:
+            raise CodedKMeansError(
+                f"cannot predict: every center of iteration {self.iteration} is withheld; {VERIFICATION_HINT}"
+            )
+        if self.withheld_clusters:
+            warnings.warn(_describe_predictions(self), stacklevel=3)
         sources = open_job_sources(data, self.parameters, self.column_digest, is_upload=False)
         return self._score_sources(sources, id_column)
 
-    def _score_sources(self, sources: Sequence[RowSource], id_column: str | None) -> Iterator[ScoredBlock]:
+    def _score_sources(self, sources: Sequence[RowSource], id_column: str | None) -> Iterator[Prediction]:
+        scorer = Scorer(self.parameters, self.quantized_centers)
+        predictor = Predictor(self.parameters, self.quantized_centers, list(self.statistics_by_upload.values()))
         try:
-            yield from Scorer(self.parameters, self.quantized_centers).score_sources(sources, id_column)
+            yield from map(predictor.predict_labels, scorer.score_sources(sources, id_column))
         except InvalidInputError:
             check_files_are_unchanged(sources)
             raise
@@ -162,6 +190,32 @@ class Result:
         """Replace an earlier result, with its labels.parquet, by the centers, labels.npy and result.json."""
         with replace_download_files(self, Path(output_directory)):
             pass
+
+
+def add_saved_statistics(result: Result, directory: Path) -> None:
+    """Add to `result.statistics_by_upload` what `directory` has for the same download."""
+    digest = compute_result_digest(result.job_id, result.iteration, result.labels_by_upload)
+    for name, statistics in read_estimates(directory, digest, result.parameters).items():
+        result.statistics_by_upload.setdefault(name, statistics)
+
+
+def _describe_predictions(result: Result) -> str:
+    withheld_clusters, estimated_clusters = result.withheld_clusters, list(result.private_center_estimates)
+    if not result.statistics_by_upload:
+        return (
+            f"clusters {withheld_clusters} are withheld, so no row is assigned to them, and every label is uncertain "
+            f"(is_label_uncertain); {VERIFICATION_HINT}"
+        )
+    clauses = [f"clusters {withheld_clusters} are withheld, so some labels are uncertain (is_label_uncertain)"]
+    if estimated_clusters:
+        clauses.append(f"clusters {estimated_clusters} use the mean of this holder's rows (is_center_estimated)")
+    if unknown_clusters := sorted(set(withheld_clusters).difference(estimated_clusters)):
+        clauses.append(
+            f"clusters {unknown_clusters} have no verified row of this holder, so no row is assigned to them"
+        )
+    if unverified_names := [name for name in result.labels_by_upload if name not in result.statistics_by_upload]:
+        clauses.append(f"to include uploads {unverified_names}, verify each with the same output directory")
+    return "; ".join(clauses)
 
 
 def split_labels(labels: NDArray[np.int32], row_counts: list[int]) -> list[NDArray[np.int32]]:
@@ -238,6 +292,11 @@ def replace_download_files(
         yield files
         with files.create_file(LABELS_NAME) as file:
             _write_array(file, result.labels_)
+        if result.statistics_by_upload:
+            digest = compute_result_digest(result.job_id, result.iteration, result.labels_by_upload)
+            estimates = SavedEstimates(result_digest=digest, statistics_by_upload=result.statistics_by_upload)
+            with files.create_file(ESTIMATES_NAME) as file:
+                file.write(msgspec.json.encode(estimates) + b"\n")
 
 
 @contextmanager
@@ -291,12 +350,12 @@ def _list_label_table(directory: Path, has_label_table: bool) -> list[str]:
     import pyarrow as pa
     import pyarrow.parquet as pq
 
-    from coded_kmeans.client.score_tables import SCORE_COLUMN_NAMES
-
     is_output = has_label_table
     with suppress(pa.ArrowException, OSError), path.open("rb") as file:
         schema = pq.read_schema(file)
-        if set(SCORE_COLUMN_NAMES) <= set(schema.names) and "cluster_label" not in schema.names:
+        if {"label", "center_distance", "own_cluster_fraction"} <= set(
+            schema.names
+        ) and "cluster_label" not in schema.names:
             return []  # An output of `save_scores` has the same metadata.
         is_output = b"job_id" in (schema.metadata or {}) or (has_label_table and "cluster_label" in schema.names)
     return [LABEL_TABLE_NAME] if is_output else []
@@ -304,7 +363,7 @@ def _list_label_table(directory: Path, has_label_table: bool) -> list[str]:
 
 def _list_previous_names(directory: Path, is_download: bool) -> list[str]:
     """Return the files of the result in `directory` that the next one may lack. The user's own files must stay."""
-    names = _list_label_table(directory, has_label_table=False) if is_download else []
+    names = [ESTIMATES_NAME, *(_list_label_table(directory, has_label_table=False) if is_download else [])]
     try:
         summary = read_summary(directory)
     except InvalidInputError:  # An interrupted writer leaves a result without result.json.

@@ -1,13 +1,15 @@
 """Reads and validates the files that `Result.save` wrote, in every format version."""
 
 from pathlib import Path
-from typing import Annotated, Any, NamedTuple
+from typing import Annotated, Any, Literal, NamedTuple
 
 import msgspec
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from coded_kmeans.api.requests import JobState, JobSummary
+from coded_kmeans.client.center_estimates import UploadStatistics
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.layout import WITHHELD
 from coded_kmeans.lloyd.limits import check_parameters
@@ -17,6 +19,7 @@ from coded_kmeans.lloyd.quantization import dequantize_centers
 RESULT_FORMAT_VERSION = 3
 """Version 1 has no withheld centers and no transforms. Version 2 lacks the job's name, times and parameters."""
 JOB_TIME_KEYS = ("cutoff", "created_at", "sealed_at", "ended_at")
+ESTIMATES_NAME = "private_center_estimates.json"
 
 
 class _Upload(msgspec.Struct):
@@ -54,6 +57,14 @@ class ResultSummary(msgspec.Struct, kw_only=True):
             return None
         times = {key: getattr(self, key) for key in (*JOB_TIME_KEYS, "original_cutoff")}
         return JobSummary(job_id=self.job_id, name=self.job_name, state=self.job_state, **times)
+
+
+class SavedEstimates(msgspec.Struct, kw_only=True):
+    """The content of ESTIMATES_NAME. It is optional, so that a holder can delete it before sharing the directory."""
+
+    format_version: Literal[1] = 1
+    result_digest: str
+    statistics_by_upload: dict[str, UploadStatistics]
 
 
 class SavedResult(NamedTuple):
@@ -102,6 +113,38 @@ def read_saved_result(directory: Path, fallback_parameters: JobParameters | None
     if labels.min() < 0 or labels.max() >= parameters.cluster_count:
         raise InvalidInputError(f"{directory / 'labels.npy'}: labels must be from 0 to {parameters.cluster_count - 1}")
     return SavedResult(summary, parameters, centers, quantized_centers, labels)
+
+
+def compute_result_digest(job_id: str, iteration: int, labels_by_upload: dict[str, NDArray[np.int32]]) -> str:
+    """Return an identifier of one holder's download of one iteration."""
+    hasher = xxhash.xxh3_128(msgspec.json.encode([job_id, iteration, list(labels_by_upload)]))
+    for labels in labels_by_upload.values():
+        hasher.update(np.ascontiguousarray(labels, "<i4").data)
+    return hasher.hexdigest()
+
+
+def read_estimates(directory: Path, result_digest: str, parameters: JobParameters) -> dict[str, UploadStatistics]:
+    """Return the statistics by upload name. They are empty if the file is absent, or is that of another result."""
+    path = directory / ESTIMATES_NAME
+    try:
+        saved = msgspec.json.decode(path.read_bytes(), type=SavedEstimates)
+    except FileNotFoundError:
+        return {}
+    except OSError as error:
+        raise InvalidInputError(f"{path}: cannot read the file: {error.strerror}") from error
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InvalidInputError(f"{path} is damaged; download the result again: {error}") from error
+    if saved.result_digest != result_digest:  # Releases before 0.5.0 leave the file when they replace a result.
+        return {}
+    if not all(
+        each.cluster < parameters.cluster_count
+        and {*map(len, (each.mean, each.deviations, *each.axes))} == {parameters.feature_count}
+        and max(each.mean) < 2**parameters.precision_bits
+        for upload in saved.statistics_by_upload.values()
+        for each in upload
+    ):
+        raise InvalidInputError(f"{path} does not match the job's cluster_count, feature_count and precision_bits")
+    return saved.statistics_by_upload
 
 
 def _read_array(path: Path, dtype: type[np.generic], shape: tuple[int, ...]) -> NDArray[Any]:

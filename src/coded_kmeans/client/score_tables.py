@@ -9,23 +9,23 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from coded_kmeans.client.center_estimates import Prediction
 from coded_kmeans.client.output_directory import replace_files
-from coded_kmeans.client.scoring import ScoredBlock
 from coded_kmeans.errors import InvalidInputError
 
-SCORE_COLUMN_NAMES = ("label", "center_distance", "own_cluster_fraction")
+SCORE_COLUMN_NAMES = ("label", "center_distance", "own_cluster_fraction", "is_center_estimated", "is_label_uncertain")
 
 
 def create_score_tables(
-    blocks: Iterable[ScoredBlock],
+    predictions: Iterable[Prediction],
     own_cluster_fractions: NDArray[np.float64],
     id_column: str | None,
     metadata: dict[str, str],
 ) -> Iterator[pa.Table]:
     if id_column in SCORE_COLUMN_NAMES:
         raise InvalidInputError(f"id_column must not be one of {SCORE_COLUMN_NAMES}")
-    for block in blocks:
-        values = block.labels, block.distances, own_cluster_fractions[block.labels]
+    for block, labels, is_center_estimated, is_label_uncertain in predictions:
+        values = labels, block.distances, own_cluster_fractions[labels], is_center_estimated, is_label_uncertain
         id_columns = {} if id_column is None else {id_column: block.ids}
         yield pa.table(id_columns | dict(zip(SCORE_COLUMN_NAMES, values, strict=True)), metadata=metadata)
 

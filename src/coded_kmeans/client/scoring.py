@@ -20,6 +20,8 @@ BLOCK_VALUE_COUNT = 2**20
 CHUNK_VALUE_COUNT = 2**16
 """Larger temporary arrays cost page faults. Threads gained nothing (journal/holder-report.md)."""
 MINIMUM_CHUNK_ROW_COUNT = 64
+COUNTED_LABEL_COUNT = 2**20
+"""Per call of `np.bincount`, which copies its input to int64."""
 
 
 class ScoredBlock(NamedTuple):
@@ -33,6 +35,13 @@ class ScoredBlock(NamedTuple):
     """WITHHELD if no center is released."""
     distances: NDArray[np.float64]
     """Euclidean, in transformed units, of rows that are neither clipped nor quantized. NaN if no center is released."""
+
+
+def count_labels(labels: NDArray[np.int32], cluster_count: int) -> NDArray[np.int64]:
+    counts = np.zeros(cluster_count, np.int64)
+    for start in range(0, len(labels), COUNTED_LABEL_COUNT):
+        counts += np.bincount(labels[start : start + COUNTED_LABEL_COUNT], minlength=cluster_count)[:cluster_count]
+    return counts
 
 
 def read_blocks(

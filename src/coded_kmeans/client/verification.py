@@ -4,7 +4,7 @@ import asyncio
 import os
 import threading
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
@@ -15,10 +15,12 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from coded_kmeans.api.upload_requests import StoredUpload
+from coded_kmeans.client.center_estimates import StatisticsCollector
 from coded_kmeans.client.output_directory import check_cancellation
 from coded_kmeans.client.result import (
     LABEL_TABLE_NAME,
     Result,
+    add_saved_statistics,
     create_table_metadata,
     escape_file_name,
     replace_download_files,
@@ -77,7 +79,11 @@ class Verification:
             replace_download_files(self.result, Path(output_directory), self.cancellation) as files,
             files.create_file(LABEL_TABLE_NAME) as file,
         ):
-            return self._verify_rows(file, None)
+            upload_name = self._verify_rows(file, None)
+            if self.result.withheld_clusters:
+                with suppress(InvalidInputError):  # This download replaces a damaged file.
+                    add_saved_statistics(self.result, Path(output_directory))
+            return upload_name
 
     def compute_totals(self) -> tuple[str, DistanceTotals]:
         """Verify as `run` does. Return the upload's name and the totals of its rows whose center is released."""
@@ -89,11 +95,13 @@ class Verification:
 
         A label that names a withheld center is accepted as downloaded. Any other must be the nearest released center.
         The upload is known only after the last row, so each block is compared with every upload that is long enough.
+        If a center is withheld, the result then gets the statistics of the verified rows.
         """
         withheld_clusters, labels_by_upload = self.result.withheld_clusters, self.result.labels_by_upload
         downloaded_labels = self._find_downloaded_labels() if withheld_clusters else np.empty(0, np.int32)
         mismatch_counts = dict.fromkeys(labels_by_upload, 0)
         scorer = Scorer(self.result.parameters, self.result.quantized_centers)
+        collector = StatisticsCollector(self.result.quantized_centers, downloaded_labels)
         hasher, digest, end, writer = RowHasher(), b"", 0, None
         with ExitStack() as stack:
             for block in scorer.score_sources(self.sources, self.id_column):
@@ -108,6 +116,8 @@ class Verification:
                     for name, count in mismatch_counts.items()
                     if len(labels_by_upload[name]) >= end
                 }
+                if withheld_clusters:
+                    collector.add_rows(block.quantized_rows, labels)
                 if totals is not None:
                     totals.add_rows(labels[~is_withheld], block.distances[~is_withheld])
                 if table_file is not None:
@@ -122,6 +132,8 @@ class Verification:
                 f"verification failed: {mismatch_count} of {end} downloaded labels of upload {upload_name!r} "
                 f"are not the nearest center of iteration {self.result.iteration}"
             )
+        if withheld_clusters:
+            self.result.statistics_by_upload[upload_name] = collector.compute_statistics()
         return upload_name
 
     def _find_downloaded_labels(self) -> NDArray[np.int32]:

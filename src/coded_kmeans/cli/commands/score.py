@@ -29,7 +29,10 @@ def score_rows(
         Path | None, typer.Option(help="The job's TOML file. Only a download of release 0.2.0 or earlier needs it.")
     ] = None,
 ) -> None:
-    """Write the label, center_distance and own_cluster_fraction of any rows, without a connection."""
+    """Write the label, center_distance and own_cluster_fraction of any rows, without a connection.
+
+    If a center is withheld, is_center_estimated and is_label_uncertain mark the labels that may be wrong.
+    """
     from coded_kmeans.client.result import Result
 
     result = Result.load(result_directory, job=job_file)

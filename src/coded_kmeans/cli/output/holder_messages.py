@@ -26,8 +26,12 @@ def print_verification(result: "Result", upload_name: str) -> None:
 
 def print_saved_result(result: "Result", output_directory: Path) -> None:
     from coded_kmeans.client.result import describe_duplicate_clusters
+    from coded_kmeans.client.saved_result import ESTIMATES_NAME
 
     announce_withheld_clusters(result.withheld_clusters, result.is_final)
+    if result.statistics_by_upload:
+        path = format_value(output_directory / ESTIMATES_NAME)
+        print(f"{path} describes this holder's rows for `score`. Do not share it.", file=sys.stderr)
     if duplicate_clusters := result.duplicate_clusters:
         print(describe_duplicate_clusters(duplicate_clusters), file=sys.stderr)
     finality = "final" if result.is_final else "not final"
