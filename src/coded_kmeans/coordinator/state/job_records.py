@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.records import Batch, Commit, JobRecord, Manifest, list_batches
 from coded_kmeans.api.requests import Segment
+from coded_kmeans.api.segments import iterate_segment_prefixes
 from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskKey, TaskResult
 from coded_kmeans.coordinator.state.uploads.manifest_index import ManifestIndex
-from coded_kmeans.coordinator.state.uploads.segments import iterate_segment_prefixes
 from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.release import ReleaseRule, choose_release_rule

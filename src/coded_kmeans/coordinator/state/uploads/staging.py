@@ -15,9 +15,9 @@ from coded_kmeans.api.holder_minimums import HolderMinimums
 from coded_kmeans.api.objects import compute_token, format_object_name, format_staged_name, is_staged_name
 from coded_kmeans.api.records import compute_upload_id
 from coded_kmeans.api.requests import Segment
+from coded_kmeans.api.segments import iterate_segment_prefixes
 from coded_kmeans.api.upload_requests import BeginUpload
 from coded_kmeans.coordinator.state.catalog import TaskKey, format_data_prefix
-from coded_kmeans.coordinator.state.uploads.segments import iterate_segment_prefixes
 from coded_kmeans.lloyd.commitment import get_staged_format
 from coded_kmeans.lloyd.layout import ShareLayout
 
