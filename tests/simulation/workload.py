@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import re
 from collections import Counter, deque
 from datetime import UTC, datetime
 
@@ -63,6 +64,7 @@ class Workload:
         self._rejected_names = set()
         """The uploads whose version with a defect has been refused."""
         self._committed_iteration = 0
+        self._shown_names = set()
         self._finished_holders = set()
         self._admin_operations = deque()
         self._is_admin_idle = True
@@ -127,11 +129,15 @@ class Workload:
         """Check that the status includes every acknowledgement and commit that any client saw before the request."""
         acknowledged_names = {name for name, is_acknowledged in self._is_acknowledged.items() if is_acknowledged}
         earlier_outcomes, change_count = dict(self._is_acknowledged), len(self._cluster.previous_manifests[self.job_id])
-        committed_iteration = self._committed_iteration
+        committed_iteration, shown_names = self._committed_iteration, set(self._shown_names)
         status = await call_until_answered(client.get_status, self.job_id)
         assert status.committed_iteration >= committed_iteration, f"{status} precedes iteration {committed_iteration}"
         self._committed_iteration = max(self._committed_iteration, status.committed_iteration)
+        if status.state != "open" and re.search("too few workers have stored|responsive workers", status.reason or ""):
+            change_count = 0  # Without a quorum, a closed job's status may omit uploads that no response has shown.
         names = self._find_listed_names(status, holder, change_count)
+        assert shown_names - self._withdrawal_states.keys() <= set(names), f"{status} lacks one of {shown_names}"
+        self._shown_names.update(names)
         assert len(set(names)) == len(names) and acknowledged_names <= set(names), f"{status}: {acknowledged_names}"
         for name in names:  # The status may precede a withdrawal that ended during the request.
             outcomes = earlier_outcomes if name in self._withdrawal_states else self._is_acknowledged

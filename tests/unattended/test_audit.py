@@ -9,10 +9,11 @@ from unittest import mock
 import msgspec
 import pytest
 
-from coded_kmeans.api.audit import AuditPage, ListAuditEntries
+from coded_kmeans.api.audit import AuditEntry, AuditPage, ListAuditEntries
 from coded_kmeans.api.requests import LocateResult, ResultLocation
+from coded_kmeans.coordinator.audit import log, stored_entries
 from coded_kmeans.coordinator.state import audit
-from coded_kmeans.coordinator.state.catalog import AUDIT_PREFIX, Catalog, encode_records
+from coded_kmeans.coordinator.state.catalog import AUDIT_PREFIX, PENDING_AUDIT_PREFIX, Catalog, encode_records
 from coded_kmeans.coordinator.state.cluster.suspects import SuspectRecord, format_suspect_key
 from coded_kmeans.errors import InvalidInputError, NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.metadata.sqlite import SqliteStore
@@ -33,6 +34,11 @@ def summarize_entries(client, **options):
     return [
         (f"{each.role} {each.identity}", each.action, each.details) for each in client.list_audit_entries(**options)
     ]
+
+
+def create_settled_entry(*arguments, **details):
+    [(key, entry)] = audit.create_entry_at(*arguments, **details).items()
+    return {key.replace(PENDING_AUDIT_PREFIX, AUDIT_PREFIX): entry}
 
 
 def test_every_action_on_a_job_has_one_entry_that_outlasts_the_job(cluster, tmp_path):
@@ -150,42 +156,42 @@ def test_cluster_actions_are_recorded_for_administrators_only(tmp_path):
 
 
 @pytest.mark.parametrize("metadata", ["sqlite", "etcd"])
-def test_restore_keeps_newer_entries_and_recovers_those_of_the_snapshot(metadata):
+def test_restore_and_loss_of_the_store_keep_every_entry(metadata, tmp_path):
     with start_cluster(metadata=metadata) as cluster:
-        job_id, restoration = cluster.create_job(holders="a"), MetadataLoss(cluster, "restore")
-        saved_entries = cluster.admin.list_audit_entries()
+        job_id, restoration = cluster.create_job(), MetadataLoss(cluster, "restore")
+        runner, arguments = CommandRunner(tmp_path), ("audit", "--profile", cluster.directory / "profiles/admin.toml")
         restoration.save()
+        cluster.finish_job(job_id)
+        cluster.clients["a"].download(job_id)
         cluster.admin.delete_job(job_id)
-        newer_entries = cluster.admin.list_audit_entries()
-        for expected in (newer_entries, saved_entries):
-            if expected is saved_entries:
-                MetadataLoss(cluster, "wipe").apply()
-                if metadata == "etcd":  # The restore needs a running store.
-                    cluster.start_processes()
-            restoration.apply()
+        expected = runner.read_json(*arguments)
+        assert [each["action"] for each in expected[-2:]] == ["request_download", "delete"]
+        for loss, added_actions in (
+            (MetadataLoss(cluster, "wipe"), ["reconcile"]),
+            (restoration, ["restore", "reconcile"]),
+        ):
+            loss.apply()
             cluster.start_processes()
-            entries = cluster.admin.list_audit_entries()
+            entries = runner.read_json(*arguments)
             assert entries[: len(expected)] == expected
-            added_actions = [each.action for each in entries[len(expected) :]]
-            assert added_actions[-2:] == ["restore", "reconcile"] and "delete" not in added_actions
+            assert [each["action"] for each in entries[len(expected) :]] == added_actions
+            expected = entries
 
 
 @pytest.mark.parametrize("metadata", ["sqlite", "etcd"])
 def test_pages_are_bounded_and_only_expired_entries_are_deleted(metadata):
     with start_cluster(metadata=metadata) as cluster:
         now, records = time.time() - 100, {}
-        records |= audit.create_entry_at(now - audit.RETENTION_SECONDS, ADMIN, "cancel", "0" * 16)
-        records |= audit.create_entry_at(now - audit.RETENTION_SECONDS + 86400, ADMIN, "retry", "0" * 16)
+        records |= create_settled_entry(now - stored_entries.RETENTION_SECONDS, ADMIN, "cancel", "0" * 16)
+        records |= create_settled_entry(now - stored_entries.RETENTION_SECONDS + 86400, ADMIN, "retry", "0" * 16)
         for index in range(2500):  # All at one time, and the last 20 of 64 KiB each.
             name = "x" * 2**16 * (index >= 2480)
-            records |= audit.create_entry_at(
-                now + (index >= 2480), HOLDER_A, "upload", "1" * 16, index=index, name=name
-            )
+            records |= create_settled_entry(now + (index >= 2480), HOLDER_A, "upload", "1" * 16, index=index, name=name)
         cluster.run_with_catalog(lambda catalog: catalog.write_in_chunks({}, encode_records(records)))
         entries = cluster.admin.list_audit_entries(job_id="1" * 16)
         assert sorted(each.details["index"] for each in entries) == list(range(2500))
         assert [each.job_id for each in cluster.clients["b"].list_audit_entries()][-1:] == ["0" * 16]
-        for since, entry_count in ((now, audit.PAGE_ENTRY_COUNT), (now + 1, 16)):
+        for since, entry_count in ((now, log.PAGE_ENTRY_COUNT), (now + 1, 16)):
             page, _ = cluster.send_request(ADMIN, COORDINATOR, ListAuditEntries(since=since), AuditPage)
             assert len(page.entries) == entry_count and page.next_cursor
         cluster.kill_processes("coordinators")
@@ -195,9 +201,8 @@ def test_pages_are_bounded_and_only_expired_entries_are_deleted(metadata):
 
 def run_with_context(tmp_path, scenario):
     async def run_scenario():
-        context = mock.Mock(
-            index=0, view=mock.Mock(jobs={}), catalog=Catalog(SqliteStore(tmp_path / "metadata.sqlite"))
-        )
+        view = mock.Mock(jobs={}, pending_audit_entries={}, refresh=mock.AsyncMock())
+        context = mock.Mock(index=0, view=view, catalog=Catalog(SqliteStore(tmp_path / "metadata.sqlite")))
         try:
             await scenario(context)
         finally:
@@ -212,10 +217,8 @@ def test_repeated_download_requests_are_throttled_per_holder(tmp_path, monkeypat
     async def scenario(context):
         for now, holder, request_count in ((1.0, "a", 8), (3600.0, "a", 2), (3600.5, "b", 1), (3601.0, "a", 4)):
             context.get_time.return_value = now
-            await asyncio.gather(
-                *(audit.record_download_request(context, holder, "0", 1) for _ in range(request_count))
-            )
-        entries = (await audit.read_page(context, ADMIN, ListAuditEntries())).entries
+            await asyncio.gather(*(audit.write_download_request(context, holder, "0", 1) for _ in range(request_count)))
+        entries = await context.catalog.read_records(AUDIT_PREFIX, AuditEntry)
         assert sorted((each.time, each.identity, "throttle_seconds" in each.details) for each in entries) == [
             *((1.0, "a", is_last) for is_last in (False, False, True)),
             (3600.5, "b", False),
@@ -223,7 +226,7 @@ def test_repeated_download_requests_are_throttled_per_holder(tmp_path, monkeypat
         ]
         await context.catalog.write({}, {"tombstone/1": 0.0})
         with pytest.raises(NotFoundError):
-            await audit.record_download_request(context, "a", "1", 1)
+            await audit.write_download_request(context, "a", "1", 1)
         assert await context.catalog.store.get_range("throttle/1/") == []
 
     run_with_context(tmp_path, scenario)
@@ -233,7 +236,7 @@ def test_entry_has_the_local_time_while_the_clusters_time_is_unknown():
     context = mock.Mock(index=1, get_time=mock.Mock(side_effect=UnavailableError))
     context.clock.get_local_time.return_value = 7.0
     [(key, entry)] = audit.create_entry(context, ADMIN, "revoke").items()
-    assert key.startswith(f"{AUDIT_PREFIX}0000000000007000000-") and entry.time == 7.0
+    assert key.startswith(f"{PENDING_AUDIT_PREFIX}0000000000007000000-") and entry.time == 7.0
     context.view.jobs = {"0": mock.Mock(job=mock.Mock(created_at=9.0))}
     assert [each.time for each in audit.create_entry(context, ADMIN, "cancel", "0").values()] == [9.0]
 
@@ -241,7 +244,9 @@ def test_entry_has_the_local_time_while_the_clusters_time_is_unknown():
 @pytest.mark.parametrize("interval_seconds", [700, 20_000, 300_000])
 def test_key_ranges_grow_with_the_result_and_not_with_the_log(tmp_path, monkeypatch, interval_seconds):
     """etcd visits every key of a requested range, whatever the limit."""
-    monkeypatch.setattr(audit, "PAGE_ENTRY_COUNT", 10)
+    monkeypatch.setattr(log, "PAGE_ENTRY_COUNT", 10)
+    copies = mock.Mock(spec=log.WorkerCopies, list_segment_names=list, list_pending_names=list)
+    monkeypatch.setattr(log, "WorkerCopies", lambda context: copies)
     times = [1.8e9 + index * interval_seconds for index in range(1000)]
 
     async def scenario(context):
@@ -255,7 +260,7 @@ def test_key_ranges_grow_with_the_result_and_not_with_the_log(tmp_path, monkeypa
             range_sizes.clear()
             entries, cursor = [], ""
             while cursor is not None:
-                page = await audit.read_page(context, ADMIN, ListAuditEntries(cursor=cursor, **options))
+                page = await log.AuditLog(context, None).read_page(ADMIN, ListAuditEntries(cursor=cursor, **options))
                 entries, cursor = [*entries, *page.entries], page.next_cursor
             return [entry.time for entry in entries]
 
@@ -263,13 +268,13 @@ def test_key_ranges_grow_with_the_result_and_not_with_the_log(tmp_path, monkeypa
         job_times = [created_at - 86400, created_at, created_at + 1000 * 86400]
         for job_id, timestamps in (("old", times), ("new", job_times)):
             for timestamp in timestamps:
-                records |= audit.create_entry_at(timestamp, ADMIN, "extend", job_id)
+                records |= create_settled_entry(timestamp, ADMIN, "extend", job_id)
         await context.catalog.write_in_chunks({}, encode_records(records))
         monkeypatch.setattr(context.catalog.store, "get_range", record_range)
         context.view.jobs["new"] = mock.Mock(job=mock.Mock(created_at=created_at))
         context.get_time.return_value = created_at
 
-        await audit.delete_expired_entries(context)
+        await stored_entries.delete_expired_entries(context)
         assert range_sizes == [0]
         assert await list_times() == times + job_times
         assert sum(range_sizes) < 10 * len(times)  # Unbounded ranges give 50 times.

@@ -6,7 +6,7 @@ import pytest
 
 from coded_kmeans.api.audit import AuditEntry
 from coded_kmeans.api.records import JobRecord, decode_record
-from coded_kmeans.coordinator.state.catalog import AUDIT_PREFIX, JOB_PREFIX, REVOCATION_PREFIX
+from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, PENDING_AUDIT_PREFIX, REVOCATION_PREFIX
 from tests.simulation.runner import run_scenario
 from tests.simulation.scenario import FIRST_WITHDRAWAL_SEED, draw_scenario
 
@@ -45,7 +45,7 @@ def test_entries_match_their_transactions(seed):
                     expected.update(list_job_actions(cluster.read_record(key, JobRecord), job))
                 elif key.startswith(REVOCATION_PREFIX):
                     expected["revoke"] += 1
-                elif key.startswith(AUDIT_PREFIX):
+                elif key.startswith(PENDING_AUDIT_PREFIX) and value:
                     actual.update({decode_record(value, AuditEntry).action} - OTHER_ACTIONS)
             totals.update(actual)
             if actual != expected:

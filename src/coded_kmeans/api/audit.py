@@ -25,7 +25,7 @@ class AuditEntry(msgspec.Struct, frozen=True, kw_only=True):
     identity: str
     """With `role`, the subject of the requester's certificate, or the coordinator that acted without a request."""
     action: str
-    """An AuditAction. It is not validated, so that the entries of a later release remain readable."""
+    """An AuditAction, or `undone`. It is not validated, so that the entries of a later release remain readable."""
     job_id: str | None
     details: dict[str, AuditDetail]
 

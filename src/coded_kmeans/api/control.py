@@ -86,10 +86,25 @@ class StoreRecord(Message, frozen=True):
     """A worker that knows a later generation refuses the message."""
     digest_message_count: int = 0
     """The RecordDigests received on this connection. A worker that has sent more does not store a generation."""
+    audit_entries: dict[str, bytes] = msgspec.field(default_factory=dict)
+    """Pending entries by object name. The worker stores the record only after them."""
+
+
+class StoreAuditEntries(Message, frozen=True):
+    entries: dict[str, bytes]
+    """As `StoreRecord.audit_entries`."""
+
+
+class MergeAuditSegment(Message, frozen=True):
+    """The payload has settled entries whose keys start with `prefix`. The worker stores the union with its own."""
+
+    prefix: str
+    first_key: str
+    """The entries with lower keys have expired."""
 
 
 class ReadRecord(Message, frozen=True):
-    """Answered by RecordContent."""
+    """Answered by RecordContent. `name` may also be that of an audit object."""
 
     name: str
 
@@ -115,7 +130,17 @@ class DeleteRecords(Message, frozen=True):
 
 
 CoordinatorMessage: TypeAlias = (
-    Plan | JoinAttempt | Decided | EndAttempt | ConnectPeers | StoreRecord | ReadRecord | DeleteObjects | DeleteRecords
+    Plan
+    | JoinAttempt
+    | Decided
+    | EndAttempt
+    | ConnectPeers
+    | StoreRecord
+    | ReadRecord
+    | DeleteObjects
+    | DeleteRecords
+    | StoreAuditEntries
+    | MergeAuditSegment
 )
 
 

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.requests import CoordinatorRequest
 from coded_kmeans.coordinator import samples
+from coded_kmeans.coordinator.audit.log import MAINTENANCE_SECONDS, AuditLog
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.requests import RequestHandler
 from coded_kmeans.coordinator.maintenance.jobs import JobMaintenance
@@ -19,7 +20,7 @@ from coded_kmeans.coordinator.recovery.record_table import RecordTable
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.scheduling.mover import BatchMover
 from coded_kmeans.coordinator.scheduling.worker_synchronizer import PERIOD_SECONDS, WorkerSynchronizer
-from coded_kmeans.coordinator.state import audit, lifecycle
+from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import CREATION_KEY, Catalog
 from coded_kmeans.coordinator.state.cluster.clock import ClusterClock
 from coded_kmeans.coordinator.state.cluster.leases import RENEWAL_SECONDS, LeaseKeeper
@@ -37,7 +38,6 @@ from coded_kmeans.service.monitoring import Sample
 
 SHUTDOWN_SECONDS = 1.0
 HEALTH_TIMEOUT_SECONDS = 3.0
-AUDIT_EXPIRY_SECONDS = 10.0
 
 
 class Coordinator:
@@ -61,7 +61,8 @@ class Coordinator:
         self._recovery, self._publisher = Recovery(self._context, table), RecordPublisher(self._context, table)
         self._confirmation = Confirmation(self._context, self._publisher)
         catalog.fence_write = functools.partial(self._recovery.fence_write, self._confirmation.confirm_generation)
-        self._handler = RequestHandler(self._context, self._recovery, self._confirmation)
+        self._audit_log = AuditLog(self._context, self._publisher)
+        self._handler = RequestHandler(self._context, self._recovery, self._confirmation, self._audit_log)
         self._deleted_jobs: set[str] = set()
         self._last_creation_time = 0.0
         self.etcd_member_states: dict[str, bool] = {}
@@ -87,8 +88,7 @@ class Coordinator:
                 report_jobs = self._confirmation.report_durable_jobs
                 tasks.create_task(repeat_forever(report_jobs, ChangeSignal(), PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._update_metrics, ChangeSignal(), RENEWAL_SECONDS))
-                expire_entries = functools.partial(audit.delete_expired_entries, context)
-                tasks.create_task(repeat_forever(expire_entries, ChangeSignal(), AUDIT_EXPIRY_SECONDS))
+                tasks.create_task(repeat_forever(self._audit_log.maintain_log, ChangeSignal(), MAINTENANCE_SECONDS))
         finally:
             context.registry.close()
             with contextlib.suppress(UnavailableError, TimeoutError):

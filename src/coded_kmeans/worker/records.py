@@ -29,6 +29,7 @@ from coded_kmeans.api.records import (
 from coded_kmeans.errors import CodedKMeansError, RefusedError
 from coded_kmeans.net.interface import Buffer
 from coded_kmeans.storage.objects import RESOURCE_ERRNOS
+from coded_kmeans.worker.audit import AuditStore
 from coded_kmeans.worker.shares import ShareStore
 
 RESULT_KINDS = ("centers", "release", "labels", "counts")
@@ -49,7 +50,7 @@ class _GenerationHeader(msgspec.Struct, frozen=True):
 
 class RecordStore:
     def __init__(self, store: ShareStore, on_change: Callable[[RecordDigests], None]) -> None:
-        self._store, self._on_change = store, on_change
+        self._store, self._on_change, self.audit = store, on_change, AuditStore(store)
         self.digests: dict[str, dict[str, str]] = {}
         """By job id or CLUSTER_SCOPE, and by name."""
         self._generation_numbers: set[int] = set()
@@ -127,6 +128,7 @@ class RecordStore:
                     self._check_generation(message.generation_number)
                 if await self._has_contradiction(name, bytes(data)):
                     raise RefusedError(f"record {name} contradicts the records that the worker holds")
+                await self.audit.store_pending_entries(message.audit_entries)
                 await self._store.write(name, data)
                 await self.read_record(name)
         finally:

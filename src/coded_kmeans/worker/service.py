@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from coded_kmeans.api.audit_copies import is_audit_name
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.control import (
     HEARTBEAT_SECONDS,
@@ -25,10 +26,12 @@ from coded_kmeans.api.control import (
     Heartbeat,
     InventoryChange,
     JoinAttempt,
+    MergeAuditSegment,
     Plan,
     ReadRecord,
     RecordContent,
     RecordDigests,
+    StoreAuditEntries,
     StoreRecord,
     WorkerMessage,
 )
@@ -248,6 +251,10 @@ class Worker:
                 operation = self._records.store_record(message, payload, lambda: link.digest_message_count)
                 self._tasks.create_task(_log_disk_error(operation))
                 self._network.peer_certificates.add_revocations(list_revocation_ids([message.name]))
+            case StoreAuditEntries(entries):
+                self._tasks.create_task(_log_disk_error(self._records.audit.store_pending_entries(entries)))
+            case MergeAuditSegment():
+                self._tasks.create_task(_log_disk_error(self._records.audit.merge_segment(message, payload)))
             case ReadRecord():
                 self._tasks.create_task(_log_disk_error(self._send_record(link, message.name)))
             case DeleteObjects():
@@ -258,6 +265,8 @@ class Worker:
     async def _send_record(self, link: _CoordinatorLink, name: str) -> None:
         if is_record_name(name):
             link.send(RecordContent(name), await self._records.read_record(name) or b"")
+        elif is_audit_name(name):
+            link.send(RecordContent(name), await self._records.audit.read_object(name))
         else:  # A request for a report.
             await self._records.wait_for_writes()
             link.send(RecordContent(name))

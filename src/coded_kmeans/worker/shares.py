@@ -8,6 +8,7 @@ import weakref
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 
+from coded_kmeans.api.audit_copies import is_audit_name, is_change_name, is_segment_name
 from coded_kmeans.api.control import HUNG_MESSAGE, InventoryChange
 from coded_kmeans.api.objects import is_mask_name, is_staged_name, is_validated_share_name, parse_object_name
 from coded_kmeans.api.records import is_record_name
@@ -31,7 +32,9 @@ logger = logging.getLogger(__name__)
 
 
 def get_reserve_fraction(name: str) -> float:
-    """Only records use the disk reserve. Half of it is kept for those that release objects or revoke keys."""
+    """Only records and pending audit entries use the reserve. Half is kept for releasing objects or revoking keys."""
+    if is_audit_name(name) and not is_segment_name(name):
+        return 1.0 if is_change_name(name) else 0.125
     if not is_record_name(name):
         return 0.0
     return 0.5 if parse_object_name(name)[1] in ("commit", "manifest") else 1.0
@@ -151,7 +154,7 @@ class ShareStore:
         try:
             async with self._get_lock(name):
                 await self._write_or_evict(name, data)
-            if not (is_mask_name(name) or is_record_name(name)):
+            if not (is_mask_name(name) or is_record_name(name) or is_audit_name(name)):
                 self._failed_write = None
             self._record_added([name])
         except OSError as error:

@@ -26,7 +26,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.upload_status import describe_job_condition, list_unfinished_uploads
 from coded_kmeans.coordinator.masks.inventory import describe_masks
 from coded_kmeans.coordinator.recovery.confirmation import Confirmation, EarlierUploads
-from coded_kmeans.coordinator.state import audit, lifecycle
+from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import TaskResult, format_data_prefix
 from coded_kmeans.coordinator.state.job_names import select_current_job, select_job
 from coded_kmeans.coordinator.state.participants import list_excluded_holders, select_participants
@@ -55,10 +55,7 @@ class JobQueries:
             case "holder" | "admin", ListJobs(after):
                 return await self._list_jobs(peer, after)
             case "holder", LocateResult(job_id, iteration):
-                progress = await self.get_progress(job_id, "if_closed")
-                location = self._locate_result(peer.name, progress, iteration)
-                await audit.record_download_request(self._context, peer.name, job_id, location.iteration)
-                return location
+                return self._locate_result(peer.name, await self.get_progress(job_id, "if_closed"), iteration)
             case "admin", ListTasks(job_id):
                 return await self._list_tasks(job_id)
         return None

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 
 from coded_kmeans.api.config import ClusterConfig, normalize_operator
 from coded_kmeans.api.messages import Revision
+from coded_kmeans.api.records import format_readmission_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.redundancy import check_not_isolated, check_redundancy
 from coded_kmeans.coordinator.recovery.placement_fence import is_placement_fenced
@@ -106,9 +107,10 @@ async def readmit_worker(
     while True:
         fence = await read_request_fence(context, format_worker_fence_key(worker_index), request_revision)
         if stored := await context.catalog.store.get(key):
-            entry = create_entry(context, actor, "readmit_worker", worker_index=worker_index)
-            readmission_key = f"{READMISSION_PREFIX}{worker_index}-{secrets.token_hex(8)}"
-            records = {key: None, readmission_key: True, **entry, **fence.create_records()}
+            readmission_id = f"{worker_index}-{secrets.token_hex(8)}"
+            name = format_readmission_name(readmission_id)
+            entry = create_entry(context, actor, "readmit_worker", None, name, worker_index=worker_index)
+            records = {key: None, READMISSION_PREFIX + readmission_id: True, **entry, **fence.create_records()}
             if await context.catalog.write({key: stored.revision, **fence.conditions}, records):
                 return
         elif await fence.block_earlier_requests():
@@ -147,7 +149,8 @@ async def _write_replacement(
         conditions = {PLACEMENT_KEY: revision, **await check_redundancy(context, placement, worker_index)}
         _check_fence_is_possible(context, placement, changed.earlier_members)
         [spare_index] = set(placement.spare_workers) - set(changed.spare_workers)
-        entry = create_entry(context, actor, "replace_worker", worker_index=worker_index, spare_index=spare_index)
+        details = {"worker_index": worker_index, "spare_index": spare_index}
+        entry = create_entry(context, actor, "replace_worker", None, f"worker {worker_index}", **details)
         records = {PLACEMENT_KEY: changed, format_suspect_key(worker_index): None, **entry, **fence.create_records()}
         if await context.catalog.write(conditions | fence.conditions, records):
             return

@@ -9,6 +9,8 @@ from coded_kmeans.api.requests import (
     CoordinatorRequest,
     CreateJob,
     ExtendJob,
+    LocateResult,
+    ResultLocation,
 )
 from coded_kmeans.api.upload_requests import (
     BeginUpload,
@@ -20,6 +22,7 @@ from coded_kmeans.api.upload_requests import (
     ValidationPending,
     WithdrawUpload,
 )
+from coded_kmeans.coordinator.audit.log import AuditLog
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.cluster_status import get_cluster_status
 from coded_kmeans.coordinator.handlers.creation import create_job
@@ -31,7 +34,7 @@ from coded_kmeans.coordinator.handlers.uploads import UploadService
 from coded_kmeans.coordinator.handlers.withdrawals import withdraw_upload
 from coded_kmeans.coordinator.recovery.confirmation import Confirmation
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
-from coded_kmeans.coordinator.state import audit, lifecycle
+from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.request_fences import format_job_fence_key, read_revision
 from coded_kmeans.errors import CodedKMeansError, PermissionDeniedError, UnavailableError
 from coded_kmeans.net.interface import Buffer, Connection, Identity
@@ -70,7 +73,8 @@ async def _may_follow_delayed_request(context: Context, peer: Identity, request:
 
 
 class RequestHandler:
-    def __init__(self, context: Context, recovery: Recovery, confirmation: Confirmation) -> None:
+    def __init__(self, context: Context, recovery: Recovery, confirmation: Confirmation, audit_log: AuditLog) -> None:
+        self._audit_log = audit_log
         self._context, self._recovery, self._confirmation = context, recovery, confirmation
         self._jobs, self._uploads = JobQueries(context, confirmation), UploadService(context)
 
@@ -95,12 +99,18 @@ class RequestHandler:
             if job_id := _find_changed_job_id(request):
                 await self._recovery.check_available()
                 await self._confirmation.check_durable(job_id)
+                await self._audit_log.copy_job_events(job_id)
             await self._check_same_store(request, reset_count)
             raise
         await self._wait_for_record_copies(request, response)
         if may_follow_request and not isinstance(response, ValidationPending):
             await self._recovery.fence_earlier_requests(self._confirmation.confirm_generation)
         await self._check_same_store(request, reset_count)
+        match request, response:
+            case LocateResult(job_id), ResultLocation(iteration):
+                await self._audit_log.record_download_request(peer.name, job_id, iteration)
+            case ChangeJob(job_id, "seal"), _:  # It may only have discarded uploads.
+                await self._audit_log.copy_job_events(job_id)
         return response, b""
 
     async def _check_reports(self, request: CoordinatorRequest) -> None:
@@ -153,7 +163,7 @@ class RequestHandler:
             case "holder" | "admin", GetRevision():
                 return await read_revision(context)
             case "holder" | "admin", ListAuditEntries() as query:
-                return await audit.read_page(context, peer, query)
+                return await self._audit_log.read_page(peer, query)
             case "holder" | "admin", GetUploadSettings(job_id):
                 return get_upload_settings(await self._jobs.get_progress(job_id), peer)
             case "holder", BeginUpload() as upload:

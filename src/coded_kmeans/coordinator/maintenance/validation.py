@@ -7,7 +7,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.records import Manifest, Withdrawal
+from coded_kmeans.api.records import Manifest, Withdrawal, format_manifest_name
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.tasks import ValidateTask
 from coded_kmeans.coordinator.context import Context
@@ -143,7 +143,8 @@ async def acknowledge_upload(context: Context, progress: JobProgress, staging: S
         job = replace(job, row_count=job.row_count - lost.row_count)
         job = job.add_withdrawal(Withdrawal.create(lost, is_superseded=True))
     records = {staging.format_key(): None, format_manifest_key(job.job_id, staging.holder, upload.name): manifest}
-    entry = create_entry(context, holder, "upload", job.job_id, name=upload.name, row_count=upload.row_count)
+    subject = format_manifest_name(job.job_id, manifest)
+    entry = create_entry(context, holder, "upload", job.job_id, subject, name=upload.name, row_count=upload.row_count)
     fence = {PLACEMENT_KEY: placement_revision, REVOCATION_PREFIX + revocation_id: 0}
     await end_stagings(context, progress, job, [staging], {**records, **entry}, fence)
     return True

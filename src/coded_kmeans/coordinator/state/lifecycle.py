@@ -14,7 +14,13 @@ from coded_kmeans.api.messages import Revision
 from coded_kmeans.api.records import WITHDRAWAL_CAPACITY, JobRecord, Manifest, Withdrawal, describe_excess_batches
 from coded_kmeans.api.requests import MAXIMUM_CUTOFF_DAYS
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.state.audit import Records, create_entry, create_throttled_entry, get_entry_time
+from coded_kmeans.coordinator.state.audit import (
+    Records,
+    create_entry,
+    create_job_entry,
+    create_throttled_entry,
+    get_entry_time,
+)
 from coded_kmeans.coordinator.state.catalog import (
     JOB_PREFIX,
     REPORTED_PREFIX,
@@ -49,8 +55,8 @@ def check_new_cutoff(context: Context, cutoff: float) -> None:
         )
 
 
-def _create_failure_entry(context: Context, job: JobRecord) -> Records:
-    return create_entry(context, None, "fail", job.job_id, reason=job.reason) if job.state == "failed" else {}
+def _create_failure_entry(context: Context, previous: JobRecord, job: JobRecord) -> Records:
+    return create_job_entry(context, None, "fail", previous, job, reason=job.reason) if job.state == "failed" else {}
 
 
 def _change_state(
@@ -108,17 +114,17 @@ async def seal_closed_job(context: Context, progress: JobProgress) -> None:
     if job.state == "open" and (excluded_holders := select_participants(job, progress.manifests).excluded_holders):
         await _exclude_uploads(context, progress, excluded_holders[0])
     else:
-        await context.catalog.write_job(job, progress.revision, _create_failure_entry(context, job))
+        await context.catalog.write_job(job, progress.revision, _create_failure_entry(context, progress.job, job))
 
 
 async def _exclude_uploads(context: Context, progress: JobProgress, holder: str) -> None:
     """Withdraw as many of the uploads of `holder` as fit in one transaction."""
-    job = progress.job
-    records = create_entry(context, None, "exclude", job.job_id, holder=holder)
-    for manifest in [each for each in progress.manifests if each.holder == holder][: TRANSACTION_SIZE - len(records)]:
+    job, records = progress.job, Records()
+    for manifest in [each for each in progress.manifests if each.holder == holder][: TRANSACTION_SIZE - 1]:
         job = replace(job, row_count=job.row_count - manifest.row_count)
         job = job.add_withdrawal(Withdrawal.create(manifest, is_excluded=True))
         records[format_manifest_key(job.job_id, holder, manifest.name)] = None
+    records |= create_job_entry(context, None, "exclude", progress.job, job, holder=holder)
     await context.catalog.write_job(job, progress.revision, records)
 
 
@@ -138,9 +144,10 @@ async def read_current_job(context: Context, job_id: str) -> tuple[JobRecord, in
         job, revision = await context.catalog.read_job(job_id)
         if not is_past_cutoff(context, job):
             return job, revision
-        job = await _seal_record(context, job)
-        entry = _create_failure_entry(context, job) or create_entry(context, None, "seal", job_id, cutoff=job.cutoff)
-        await context.catalog.write_job(job, revision, entry)
+        changed = await _seal_record(context, job)
+        entry = _create_failure_entry(context, job, changed)
+        entry = entry or create_job_entry(context, None, "seal", job, changed, cutoff=job.cutoff)
+        await context.catalog.write_job(changed, revision, entry)
 
 
 async def read_progress(context: Context, job_id: str) -> JobProgress:
@@ -225,7 +232,8 @@ async def record_pending_seal(
 def _create_change_entry(
     context: Context, actor: Identity, action: Literal["seal", "cancel", "retry"], job: JobRecord, changed: JobRecord
 ) -> Records:
-    return create_entry(context, actor, action, job.job_id, without=changed.excused_holders[len(job.excused_holders) :])
+    excused_holders = changed.excused_holders[len(job.excused_holders) :]
+    return create_job_entry(context, actor, action, job, changed, without=excused_holders)
 
 
 async def _apply_seal(context: Context, job: JobRecord, excused_holders: Sequence[str]) -> JobRecord:
@@ -347,9 +355,9 @@ async def extend_job(
         if cutoff < job.cutoff:
             current = datetime.fromtimestamp(job.cutoff, UTC).isoformat(timespec="seconds")
             raise InvalidInputError(f"the new cutoff must be later than that of job {job_id}, which is {current}")
-        entry = create_entry(context, actor, "extend", job_id, previous_cutoff=job.cutoff, cutoff=cutoff)
         original_cutoff = job.original_cutoff or job.cutoff
         extended = replace(job, cutoff=cutoff, original_cutoff=original_cutoff, state_version=job.state_version + 1)
+        entry = create_job_entry(context, actor, "extend", job, extended, previous_cutoff=job.cutoff, cutoff=cutoff)
         if await context.catalog.write_job(extended, revision, entry | fence.create_records(), fence.conditions):
             return
 
@@ -360,7 +368,8 @@ async def fail_job(context: Context, ready: ReadyTask, reason: str, fence: Mappi
     if (progress := context.view.jobs.get(ready.key.job_id)) and progress.job.state == "running":
         failed = _change_state(progress.job, "failed", reason=reason, ended_at=context.get_time())
         failed = replace(failed, suspect_sequences=progress.list_input_sequences(ready.task))
-        await context.catalog.write_job(failed, progress.revision, _create_failure_entry(context, failed), fence)
+        entry = _create_failure_entry(context, progress.job, failed)
+        await context.catalog.write_job(failed, progress.revision, entry, fence)
 
 
 async def fail_job_for_loss(
@@ -368,7 +377,7 @@ async def fail_job_for_loss(
 ) -> None:
     """The status lists what is lost, because the names of uploads depend on who asks."""
     failed = _change_state(progress.job, "failed", context.get_time(), reason)
-    await context.catalog.write_job(failed, progress.revision, _create_failure_entry(context, failed))
+    await context.catalog.write_job(failed, progress.revision, _create_failure_entry(context, progress.job, failed))
 
 
 async def commit_iteration(context: Context, progress: JobProgress, fence: Mapping[str, int]) -> None:
@@ -380,7 +389,7 @@ async def commit_iteration(context: Context, progress: JobProgress, fence: Mappi
     if commit.iteration == job.parameters.iteration_count:
         job = replace(job, state="succeeded", ended_at=context.get_time())
         records[format_commit_key(job.job_id, commit.iteration)] = replace(commit, ended_at=job.ended_at)
-        records |= create_entry(context, None, "succeed", job.job_id, row_count=job.row_count)
+        records |= create_job_entry(context, None, "succeed", progress.job, job, row_count=job.row_count)
     if await context.catalog.write_job(job, progress.revision, records, fence):
         logger.info("job %s: committed iteration %d", job.job_id, commit.iteration)
 

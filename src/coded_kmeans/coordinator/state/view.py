@@ -15,6 +15,7 @@ from coded_kmeans.coordinator.state.catalog import (
     HISTORY_PREFIX,
     JOB_PREFIX,
     LEASE_PREFIX,
+    PENDING_AUDIT_PREFIX,
     READMISSION_PREFIX,
     REVOCATION_PREFIX,
     TOMBSTONE_PREFIX,
@@ -74,6 +75,10 @@ class MetadataView:
         """The revision of each deleted job's tombstone."""
         self.revocation_ids: list[str] = []
         self.readmission_ids: list[str] = []
+        self.pending_audit_entries: dict[str, Entry] = {}
+        """By the rest of the key. They include the unsettled entries of all changes in the view."""
+        self.audit_version = 0
+        """The view includes the changes of the entries up to this revision."""
         self.leases: dict[str, Lease] = {}
         self.coordinators: dict[int, CoordinatorRecord] = {}
         self.own_claims: set[tuple[TaskKey, int]] = set()
@@ -156,9 +161,16 @@ class MetadataView:
         catalog.history_revisions = dict(sorted(catalog.history_revisions.items() - history_revisions.items()))
         if entry and (key := entry.value.decode(errors="replace")).startswith(HISTORY_PREFIX):
             catalog.history_revisions.setdefault(key, version)
-        (placement, _), jobs, tombstones, (revocations, readmissions), leases, coordinators = await asyncio.gather(
+        (
+            (placement, revision),
+            (jobs, audit_entries),
+            tombstones,
+            (revocations, readmissions),
+            leases,
+            coordinators,
+        ) = await asyncio.gather(
             catalog.read_placement(self._cluster),
-            catalog.store.get_range(JOB_PREFIX),
+            asyncio.gather(catalog.store.get_range(JOB_PREFIX), catalog.store.get_range(PENDING_AUDIT_PREFIX)),
             catalog.read_range(TOMBSTONE_PREFIX, float),
             asyncio.gather(catalog.read_range(REVOCATION_PREFIX, bool), catalog.read_range(READMISSION_PREFIX, bool)),
             catalog.read_range(LEASE_PREFIX, int),
@@ -166,6 +178,9 @@ class MetadataView:
         )
         cached = {job_id: each for job_id, each in self.stored_jobs.items() if job_id not in invalid_job_ids}
         loaded = [await self._load_entry(entry, cached) for entry in jobs]
+        revisions = [each for records in (tombstones, revocations, readmissions) for _, each in records.values()]
+        if max([revision, *revisions, *(each.revision for each in loaded if each)]) > version:
+            audit_entries = await catalog.store.get_range(PENDING_AUDIT_PREFIX)  # The first read may precede a change.
         self._invalid_job_ids -= invalid_job_ids
         ordered = sorted(filter(None, loaded), key=lambda each: each.job.sealed_at or each.job.created_at)
         self.generation, self.generation_revision = generation, generation_revision
@@ -175,7 +190,8 @@ class MetadataView:
         self.peer_certificates.add_revocations(revocations)
         self.leases = {resource: Lease(*lease) for resource, lease in leases.items()}
         self.coordinators = {int(index): record for index, (record, _) in coordinators.items()}
-        self.placement, self.version = placement, version
+        self.pending_audit_entries = {each.key.removeprefix(PENDING_AUDIT_PREFIX): each for each in audit_entries}
+        self.placement, self.version, self.audit_version = placement, version, version
         self.changed.notify()
 
     def invalidate(self, job_ids: Iterable[str] = ()) -> None:

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
+from msgspec.structs import replace
 
 from coded_kmeans.api.control import (
     CoordinatorMessage,
@@ -51,6 +52,8 @@ _decoder: msgspec.msgpack.Decoder[WorkerMessage] = msgspec.msgpack.Decoder(Worke
 class WorkerLink:
     index: int
     connection: Connection
+    list_attachments: Callable[["WorkerLink", str], dict[str, bytes]] = lambda link, name: {}
+    """Returns the `StoreRecord.audit_entries` for the name of a record."""
     heartbeat: Heartbeat = field(default_factory=lambda: Heartbeat(b"", 0, b"", {}, 0.0))
     accepted_at: float = 0.0
     last_seen: float = 0.0
@@ -80,7 +83,7 @@ class WorkerLink:
     def send_record(self, message: StoreRecord, payload: bytes) -> None:
         """A seal may exceed MAXIMUM_BACKLOG_BYTES by itself."""
         self.largest_record_bytes = max(self.largest_record_bytes, len(payload))
-        self.send(message, payload)
+        self.send(replace(message, audit_entries=self.list_attachments(self, message.name)), payload)
 
     def delete_objects(
         self,
@@ -146,6 +149,7 @@ class WorkerRegistry:
         self.abandoned_names: deque[str] = deque(maxlen=ABANDONED_NAME_LIMIT)
         """The possible outputs of this process's latest abandoned attempts. A worker may report one much later."""
         self.attempt_handlers: dict[bytes, Callable[[WorkerLink, Reported | Finished | Failed], None]] = {}
+        self.list_attachments: Callable[[WorkerLink, str], dict[str, bytes]] = lambda link, name: {}
         self.changed = ChangeSignal()
         self.link_added = ChangeSignal()
 
@@ -154,7 +158,7 @@ class WorkerRegistry:
         if not name.isdecimal() or int(name) >= self._worker_count:
             connection.close()
             return
-        link = WorkerLink(int(name), connection, accepted_at=self._loop.time())
+        link = WorkerLink(int(name), connection, self.list_attachments, accepted_at=self._loop.time())
         connection.start(functools.partial(self._handle_message, link), functools.partial(self._remove_link, link))
 
     @property

@@ -1,0 +1,234 @@
+"""The pending entries: from their action's transaction until their outcome is known.
+
+A worker stores a record only after the pending entries that were attached to it. So an entry has at least as many
+copies as its change, without a message or a count of its own.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from coded_kmeans.api.audit_copies import (
+    EncodedEntries,
+    Outcome,
+    StoredEntry,
+    decode_entry,
+    format_pending_name,
+    parse_pending_key,
+    select_new_entries,
+)
+from coded_kmeans.api.control import StoreAuditEntries
+from coded_kmeans.api.objects import parse_object_name
+from coded_kmeans.api.record_versions import get_record_scope
+from coded_kmeans.api.records import CLUSTER_SCOPE, encode_record
+from coded_kmeans.coordinator.audit.copies import WorkerCopies
+from coded_kmeans.coordinator.audit.outcomes import has_conflict, is_in_effect
+from coded_kmeans.coordinator.audit.stored_entries import END_KEY, find_first_retained_key, read_range
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
+from coded_kmeans.coordinator.state.catalog import AUDIT_PREFIX, PENDING_AUDIT_PREFIX, TRANSACTION_SIZE
+from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
+from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+
+COPY_TIMEOUT_SECONDS = 2.0
+COPY_POLL_SECONDS = 0.05
+UNDO_DELAY_SECONDS = 5.0
+"""A change must be absent for this long, because a worker reports an entry before the record that follows it."""
+CONFLICT_SCAN_ENTRY_COUNT = 1000
+_INDEPENDENT_KINDS = ("manifest", "staging", "revocation", "readmission")
+"""Such a record implies no other change of its scope."""
+
+
+class _PendingEntry(NamedTuple):
+    entry: StoredEntry
+    value: bytes
+    revision: int
+    object_name: str
+
+
+class Outbox:
+    def __init__(self, context: Context, copies: WorkerCopies, publisher: RecordPublisher) -> None:
+        self._context, self._copies, self._publisher = context, copies, publisher
+        self._loop = asyncio.get_running_loop()
+        self._source: object = None
+        self._entries: dict[str, _PendingEntry] = {}
+        self._attachments: dict[str, list[_PendingEntry]] = {}
+        """By the name of an independent record, or by scope for the other records."""
+        self._absence_times: dict[str, float] = {}
+        """By key, when the change was first found not to be in effect."""
+
+    def _get_entries(self) -> dict[str, _PendingEntry]:
+        view = self._context.view
+        if self._source is not view.pending_audit_entries:
+            self._source, self._entries, self._attachments = view.pending_audit_entries, {}, defaultdict(list)
+            for key, stored in view.pending_audit_entries.items():
+                if entry := decode_entry(stored.value):
+                    name = format_pending_name(key, entry)
+                    self._entries[key] = pending = _PendingEntry(entry, stored.value, stored.revision, name)
+                    if stored.revision > view.audit_version or is_in_effect(view, entry):
+                        self._add_attachment(pending)
+        return self._entries
+
+    def _add_attachment(self, pending: _PendingEntry) -> None:
+        entry = pending.entry
+        is_independent = parse_object_name(entry.subject)[1] in _INDEPENDENT_KINDS
+        if is_independent:
+            self._attachments[entry.subject].append(pending)
+        # A seal replaces the manifests. The events of a job must not use the workers' disk reserve for records.
+        if entry.is_change if entry.job_id else not is_independent:
+            self._attachments[entry.job_id or CLUSTER_SCOPE].append(pending)
+
+    def _get_replicas(self) -> int:
+        """Return the bitmap of the members and the spares. A replaced worker receives entries only with a placement."""
+        placement = self._context.view.placement
+        return build_mask(sum(placement.groups, placement.spare_workers))
+
+    def list_attachments(self, link: WorkerLink, record_name: str) -> EncodedEntries:
+        """Return by object name the entries that the worker must store before the view's record `record_name`."""
+        self._get_entries()
+        kind = parse_object_name(record_name)[1]
+        entries = self._attachments.get(record_name if kind in _INDEPENDENT_KINDS else get_record_scope(record_name))
+        if not entries or not (kind == "placement" or self._get_replicas() >> link.index & 1):
+            return {}
+        return {each.object_name: each.value for each in entries if each.object_name not in link.objects}
+
+    def list_events(self, job_id: str | None = None) -> EncodedEntries:
+        """Return by object name the entries of `job_id`, or all, that no record is attached to."""
+        entries = (each for each in self._get_entries().values() if job_id in (None, each.entry.job_id))
+        return {each.object_name: each.value for each in entries if not each.entry.is_change}
+
+    def send_events(self, events: Mapping[str, bytes]) -> None:
+        registry = self._context.registry
+        for index in registry.get_responsive_workers(list(iterate_mask(self._get_replicas())) if events else []):
+            link = registry.links[index]
+            if lacking := {name: data for name, data in events.items() if name not in link.objects}:
+                link.send(StoreAuditEntries(lacking))
+
+    def _has_attainable_copies(self, workers: int) -> bool:
+        """Return whether the bitmap has Q members of each group, or all of its writable ones."""
+        context = self._context
+        counts = context.count_members(workers), context.count_members(workers | self._copies.get_writable_workers())
+        return all(count >= min(limit, context.cluster.group.quorum) for count, limit in zip(*counts, strict=True))
+
+    async def copy_events(self, events: Mapping[str, bytes]) -> None:
+        """Wait for the attainable copies, or until COPY_TIMEOUT_SECONDS. No request fails for a lack of them."""
+        deadline, locations = self._loop.time() + COPY_TIMEOUT_SECONDS, dict.fromkeys(events, 0)
+        self.send_events(events)
+        while self._loop.time() < deadline:
+            locations = {name: workers | self._copies.get_locations(name) for name, workers in locations.items()}
+            if all(map(self._has_attainable_copies, locations.values())):
+                return
+            await self._context.registry.changed.wait(COPY_POLL_SECONDS)
+            await asyncio.sleep(COPY_POLL_SECONDS / 10)  # Batches the inventory changes of a large group.
+
+    async def recover_entries(self, known_names: set[str]) -> None:
+        """Write the workers' pending entries that the store lacks. `known_names` caches those that it has."""
+        context, names = self._context, self._copies.list_pending_names()
+        known_names.intersection_update(names)
+        await context.view.refresh()  # After the inventories: an entry's transaction precedes its copies.
+        first_key, stored = find_first_retained_key(context), context.view.pending_audit_entries
+        for name in names:
+            if name in known_names or (key := parse_pending_key(name)) < first_key or key in self._get_entries():
+                continue
+            if await context.catalog.store.get(AUDIT_PREFIX + key):
+                known_names.add(name)
+            elif entry := await self._copies.fetch_object(name, decode_entry):
+                conditions = {
+                    AUDIT_PREFIX + key: 0,
+                    PENDING_AUDIT_PREFIX + key: stored[key].revision if key in stored else 0,
+                }
+                await context.catalog.write(conditions, {PENDING_AUDIT_PREFIX + key: entry})
+
+    def list_keys(self) -> list[str]:
+        """Return the keys of the entries whose transactions the view reflects completely."""
+        version = self._context.view.audit_version
+        return [key for key, each in self._get_entries().items() if each.revision <= version]
+
+    def _count_record_copies(self, entry: StoredEntry) -> int:
+        """Return the number of workers of each group, up to Q, that have held the records of the entry's change."""
+        records = self._publisher.table.get_records(scope := entry.job_id or CLUSTER_SCOPE)
+        selected = {
+            version: record
+            for version, record in records.items()
+            if version.name == entry.subject or parse_object_name(version.name)[1] not in _INDEPENDENT_KINDS
+        }
+        return self._publisher.count_copies(scope, selected)
+
+    def _find_outcome(self, pending: _PendingEntry) -> Outcome:
+        """Ignores conflicts."""
+        context, entry = self._context, pending.entry
+        if not is_in_effect(context.view, entry):
+            return "undone"
+        counts = context.count_members(self._copies.get_locations(pending.object_name))
+        if not entry.is_change or min(counts) >= context.read_quorum:
+            return "confirmed"
+        if entry.job_id in context.view.tombstones and entry.action != "delete":
+            # No record remains. A recovery drops only a change that at most S members of each group hold.
+            return "confirmed" if max(counts) > context.cluster.fault_threshold else "unconfirmed"
+        return "confirmed" if self._count_record_copies(entry) >= context.read_quorum else "unconfirmed"
+
+    async def _list_conflicting_keys(self, entries: Mapping[str, StoredEntry], keys: Iterable[str]) -> set[str]:
+        """Return those of `keys` that conflict with a later one of `entries`, or of the store's confirmed entries."""
+        if not (keys := [key for key in keys if entries[key].is_change]):
+            return set()
+        subjects, job_keys = defaultdict(list), defaultdict(list)
+        for key in keys:
+            subjects[entries[key].subject or None].append(key)
+            job_keys[entries[key].job_id if entries[key].state_versions else None].append(key)
+        conflicting_keys: set[str] = set()
+
+        def compare_entry(other_key: str, other: StoredEntry) -> None:
+            for key in subjects.get(other.subject, []) + job_keys.get(other.job_id or "", []):
+                if key < other_key and has_conflict(entries[key], other):
+                    conflicting_keys.add(key)
+
+        for key, entry in entries.items():
+            compare_entry(key, entry)
+        start = min(keys)
+        while start:
+            page = await read_range(self._context.catalog.store, start, END_KEY, CONFLICT_SCAN_ENTRY_COUNT + 1)
+            for stored in page:
+                if (other := decode_entry(stored.value)) and other.outcome == "confirmed":
+                    compare_entry(stored.key, other)
+            start = page[-1].key if len(page) > CONFLICT_SCAN_ENTRY_COUNT else ""
+        return conflicting_keys
+
+    async def encode_outcomes(self, keys: Collection[str]) -> EncodedEntries:
+        """Return the entries of `keys` with their current outcomes. The store must have every later settled entry."""
+        pending, view = self._get_entries(), self._context.view
+        entries = {key: replace(pending[key].entry, outcome=self._find_outcome(pending[key])) for key in keys}
+        effective = {key: pending[key].entry for key in self.list_keys() if is_in_effect(view, pending[key].entry)}
+        for key in await self._list_conflicting_keys(effective, entries.keys() & effective.keys()):
+            entries[key] = replace(entries[key], outcome="undone")
+        return {key: encode_record(entry) for key, entry in entries.items()}
+
+    def _is_settled(self, key: str, pending: _PendingEntry) -> bool:
+        context, entry, now = self._context, pending.entry, self._loop.time()
+        if not entry.is_change:
+            return self._has_attainable_copies(self._copies.get_locations(pending.object_name))
+        if not self._publisher.table.is_consistent(entry.job_id or CLUSTER_SCOPE):
+            return False
+        if not is_in_effect(context.view, entry):
+            return now >= self._absence_times.setdefault(key, now) + UNDO_DELAY_SECONDS
+        return self._count_record_copies(entry) >= context.cluster.group.quorum
+
+    async def settle_entries(self) -> None:
+        """Move the entries whose outcome is final out of the outbox. The store must have all the workers' entries."""
+        context, pending, reset_count = self._context, self._get_entries(), self._context.view.reset_count
+        self._absence_times = {key: time for key, time in self._absence_times.items() if key in pending}
+        keys = [key for key in self.list_keys() if self._is_settled(key, pending[key])]
+        values, chunk_size = await self.encode_outcomes(keys), TRANSACTION_SIZE // 2
+        for chunk in (keys[start : start + chunk_size] for start in range(0, len(keys), chunk_size)):
+            stored = await asyncio.gather(*(context.catalog.store.get(AUDIT_PREFIX + key) for key in chunk))
+            conditions, writes = {}, dict[str, bytes | None]()
+            for key, existing in zip(chunk, stored, strict=True):
+                conditions[PENDING_AUDIT_PREFIX + key] = pending[key].revision
+                conditions[AUDIT_PREFIX + key] = existing.revision if existing else 0
+                if select_new_entries({key: values[key]}, {key: existing.value} if existing else {}):
+                    writes[AUDIT_PREFIX + key] = values[key]
+                writes[PENDING_AUDIT_PREFIX + key] = None
+            if context.view.reset_count != reset_count or not await context.catalog.write_in_chunks(conditions, writes):
+                return
