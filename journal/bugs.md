@@ -95,17 +95,17 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
-| given up | [A summary line with few digits is read, and an address that reads as records is refused](bugs/csv-with-two-meanings.md) |
-| given up | [A CSV record of only delimiters was skipped, so later labels shifted](bugs/record-of-delimiters-is-skipped.md) |
+| partly fixed | [A summary line with few digits is read, and an address that reads as records is refused](bugs/csv-with-two-meanings.md) |
+| fixed | [A CSV record of only delimiters was skipped, so later labels shifted](bugs/record-of-delimiters-is-skipped.md) |
 | given up | [In a group of 3 S + 1 workers, a repair from the last D + 1 shares spread a wrong one](bugs/repair-from-last-shares-spreads-wrong-share.md) |
-| given up | [Lines of totals that 0.3.0 refused are read](bugs/totals-of-0-3-0-are-read.md) |
-| given up | [A Parquet part without an extension that is truncated to 0 bytes counts as empty](bugs/zero-byte-part-is-read-as-empty.md) |
-| partly fixed | [A compressed file that is truncated between frames is read](bugs/file-truncated-between-frames.md) |
-| partly fixed | [Stale parts of a Parquet dataset are read, and missing ones are not noticed](bugs/parquet-summary-is-ignored.md) |
-| partly fixed | [CSV summary lines that are no sums or means in most features are read](bugs/partial-summaries-are-read.md) |
+| fixed | [Lines of totals that 0.3.0 refused are read](bugs/totals-of-0-3-0-are-read.md) |
+| fixed | [A Parquet part without an extension that is truncated to 0 bytes counts as empty](bugs/zero-byte-part-is-read-as-empty.md) |
+| fixed | [A compressed file that is truncated between frames is read](bugs/file-truncated-between-frames.md) |
+| fixed | [Stale parts of a Parquet dataset are read, and missing ones are not noticed](bugs/parquet-summary-is-ignored.md) |
+| fixed | [CSV summary lines that are no sums or means in most features are read](bugs/partial-summaries-are-read.md) |
 | partly fixed | [A few dense rows among sparse ones make the perturbation lose small clusters](bugs/perturbation-loses-sparse-clusters.md) |
-| partly fixed | [`score` mixes the parts of two exports](bugs/score-mixes-two-exports.md) |
-| partly fixed | [Subtotals of inner CSV sections were read among many zeros or nulls](bugs/sparse-subtotals-are-read.md) |
+| fixed | [`score` mixes the parts of two exports](bugs/score-mixes-two-exports.md) |
+| fixed | [Subtotals of inner CSV sections were read among many zeros or nulls](bugs/sparse-subtotals-are-read.md) |
 | partly fixed | [Clusters whose centers the source withheld exchange their indexes](bugs/withheld-centers-exchange-indexes.md) |
 | fixed | [A cancelled job denied an upload that its retry included](bugs/cancelled-job-hides-complete-upload.md) |
 | fixed | [A cancelled verification went on and replaced a newer result](bugs/cancelled-verification-overwrites-result.md) |
@@ -380,7 +380,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | given up | [Consecutive ids in a pandas index are no id column of a Parquet file](bugs/range-index-ids-are-refused.md) |
 | given up | [Small CSV uploads are refused as having totals](bugs/small-uploads-look-like-totals.md) |
 | given up | [After an upgrade on full disks, no record can be stored](bugs/upgrade-on-full-disks.md) |
-| partly fixed | [`participate` gives up its result if one of several parts is absent for a while](bugs/absent-part-loses-the-result.md) |
+| fixed | [`participate` gives up its result if one of several parts is absent for a while](bugs/absent-part-loses-the-result.md) |
 | partly fixed | [Records of correlated features were refused as medians or extremes](bugs/correlated-records-look-like-statistics.md) |
 | partly fixed | [Drifting prices were refused as the means of other rows](bugs/drifting-prices-look-like-means.md) |
 | partly fixed | [A last record of the merchant TOTAL is refused](bugs/last-merchant-total-is-refused.md) |
@@ -388,7 +388,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | partly fixed | [A new export during a wait for free disks gave `participate` status 2](bugs/new-export-ends-wait-for-disks.md) |
 | partly fixed | [A waiting `participate` fails after its holder has replaced the upload during an outage](bugs/participate-stores-again-for-any-reason.md) |
 | partly fixed | [A complete partition is refused because of other partitions of its dataset](bugs/partition-is-refused-for-other-partitions.md) |
-| partly fixed | [`score` failed on unchanged files whose inodes were renumbered](bugs/renumbered-inodes-fail-score.md) |
+| fixed | [`score` failed on unchanged files whose inodes were renumbered](bugs/renumbered-inodes-fail-score.md) |
 | partly fixed | [A single record that is imputed in every feature is refused as a summary line](bugs/single-imputed-record-is-refused.md) |
 | fixed | [A quoted field that ended in a backslash turned permitted nulls into errors](bugs/backslash-and-null-are-refused.md) |
 | fixed | [A `Client` failed once the main thread had returned](bugs/client-fails-after-main-thread-returns.md) |

@@ -65,7 +65,7 @@ def test_file_that_may_be_misread_is_refused(read_records, contents, message):
         ('id,x,y,note\n"a\\"",1,2,",7,9,b"\n', [('a"', 1, 2)]),
         ('id,x,y\na,1,\n"b, c\\\\",3,5\n', [("a", 1, -1), ("b, c\\\\", 3, 5)]),
         ('id,x,y\na,1,\n"b, c\\",3,5\n', [("a", 1, -1), ("b, c\\", 3, 5)]),
-        ('id\tx\ty\n"a"\t1\t2\n"Best" Pizza\t3\t5\n"\t7\t9\n', [('"a"', 1, 2), ('"Best" Pizza', 3, 5), ('"', 7, 9)]),
+        ('id\tx\ty\na"\t1\t2\n"Best" Pizza\t3\t5\n"\t7\t9\n', [('a"', 1, 2), ('"Best" Pizza', 3, 5), ('"', 7, 9)]),
         ('id\tx\ty\n"a\tb"\t1\t2\n', [("a\tb", 1, 2)]),
         ("id,x,y\na,1,2\n" + ",,\n" * 20, [("a", 1, 2)]),
         ("id,x,y\na,12.500,0.500\nb,980.000,\n", [("a", 12.5, 0.5), ("b", 980, -1)]),
@@ -137,8 +137,15 @@ def test_tsv_that_is_truncated_inside_quotes_is_refused(read_records, lines):
 
 @pytest.mark.parametrize(
     "lines",
-    ['"T1"\t1\t2\t"ALDI"\n"T2"\t3\t5\t"5" disk"\n', 'T1\t1\t2\t"Best" Pizza\n"T""2"\t3\t5\tALDI\n'],
-    ids=["quoted texts", "later escaped quote"],
+    [
+        '"T1"\t1\t2\t"ALDI"\n"T2"\t3\t5\t"5" disk"\n',
+        'T1\t1\t2\t"Best" Pizza\n"T""2"\t3\t5\tALDI\n',
+        *(
+            f'T1\t1\t2\ta\n{field}\t3\t5\tb\nT3\t9\t4\tc\n"5" disk"\t7\t1\td\n'
+            for field in ('"Smith, J"', '"Smith, J" ', '"J \\"S\\""')
+        ),
+    ],
+    ids=["quoted texts", "later escaped quote", "one quoted id", "padded id", "backslash"],
 )
 def test_malformed_quote_in_a_tsv_with_quoting_is_refused(read_records, lines):
     with pytest.raises(InvalidInputError, match="malformed quoting"):
@@ -182,7 +189,7 @@ def test_cluster_count_decides_whether_final_empty_records_are_centers(tmp_path,
 
 
 def test_skipped_empty_records_are_reported_once(tmp_path, caplog):
-    (tmp_path / "a.csv").write_text("x,y\n1,2\n,\n")
+    (tmp_path / "a.csv").write_text("id,x,y\na,1,2\n,,\n")
     (source,) = open_sources(tmp_path, ["x", "y"])
     assert [len(chunk) for _ in range(2) for chunk in source.read_chunks(10)] == [1, 1]
     assert caplog.text.count("from row 1 (0-based index) on have only empty fields") == 1

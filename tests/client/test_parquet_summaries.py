@@ -1,7 +1,6 @@
 """The parts of a Parquet dataset must have the row count that its `_metadata` declares."""
 
 import shutil
-from pathlib import Path
 from unittest import mock
 
 import pyarrow as pa
@@ -10,8 +9,7 @@ import pytest
 
 from coded_kmeans import InvalidInputError
 from coded_kmeans.client.sources import parquet_summaries
-from coded_kmeans.client.sources.table_directories import check_enclosing_directories
-from tests.support.inputs import read_rows
+from tests.support.inputs import read_rows, write_manifest
 
 TABLE = pa.table({"x": [1.0, 2.0], "y": [3.0, 4.0], "day": [1, 2]})
 EXPECTED_ROWS = [[1, 3], [2, 4]]
@@ -39,7 +37,6 @@ def test_missing_or_stale_part_is_refused(tmp_path, parts, row_count, is_shell_p
 
 
 def test_complete_dataset_and_its_parts_are_read(tmp_path, parts):
-    parts[1].rename(parts[1].with_name("renamed"))
     pq.write_table(TABLE.slice(0, 0), tmp_path / "empty.parquet")
     (tmp_path / ".snapshot").mkdir()
     pq.write_table(TABLE, tmp_path / ".snapshot/part.0.parquet")
@@ -71,6 +68,46 @@ def test_each_of_many_datasets_is_compared_only_with_its_own_inputs(tmp_path):
         path.parent.mkdir()
         pq.write_table(pa.table({"x": [1.0]}), path)
         pq.read_metadata(path).write_metadata_file(path.with_name("_metadata"))
-    with mock.patch.object(Path, "is_relative_to", autospec=True, side_effect=Path.is_relative_to) as comparison:
-        check_enclosing_directories(paths)
-    assert comparison.call_count <= sum(len(path.resolve().parents) for path in paths)
+    with mock.patch.object(parquet_summaries, "_is_whole_dataset", return_value=True) as comparison:
+        parquet_summaries.check_parquet_summaries(paths, [])
+    assert [call.args for call in comparison.call_args_list] == [(path.parent, {path}) for path in paths]
+
+
+@pytest.mark.parametrize("name", ["README", "docs/schema.md"])
+@pytest.mark.parametrize("stem", ["part", "data"])
+def test_other_file_does_not_disable_the_row_count(tmp_path, name, stem):
+    collector = []
+    for index in range(3):
+        pq.write_table(TABLE, tmp_path / f"{stem}-{index}.parquet", metadata_collector=collector)
+    pq.write_metadata(TABLE.schema, tmp_path / "_metadata", collector)
+    (tmp_path / f"{stem}-1.parquet").unlink()
+    (tmp_path / name).parent.mkdir(exist_ok=True)
+    (tmp_path / name).write_text("nightly export")
+    with pytest.raises(InvalidInputError, match=r"_metadata declares 6 rows.* have 4"):
+        read_rows(sorted(tmp_path.glob("*.parquet")))
+
+
+@pytest.mark.parametrize("stem_length", [1, 16, 119, 120, 200])
+def test_stale_part_in_place_of_a_missing_one_is_refused(tmp_path, stem_length):
+    collector = []
+    pq.write_table(TABLE, path := tmp_path / f"{'a' * stem_length}.parquet", metadata_collector=collector)
+    collector[0].set_file_path(path.name)
+    pq.write_metadata(TABLE.schema, tmp_path / "_metadata", collector)
+    assert read_rows(tmp_path) == EXPECTED_ROWS
+    path.rename(tmp_path / "stale.parquet")
+    with pytest.raises(InvalidInputError, match=f"{path.name} is missing"):
+        read_rows(tmp_path)
+
+
+@pytest.mark.parametrize("parts", [["day"]], indirect=True)
+def test_stale_part_of_a_selected_partition_is_refused(parts):
+    shutil.copy(parts[0], parts[0].with_name("stale.parquet"))
+    with pytest.raises(InvalidInputError, match=r"does not list .*stale\.parquet"):
+        read_rows(parts[0].parent)
+    assert read_rows(parts[1].parent) == EXPECTED_ROWS[1:]
+
+
+def test_manifest_replaces_an_outdated_summary(tmp_path, parts):
+    parts[0].unlink()
+    write_manifest(tmp_path, 1)
+    assert read_rows(tmp_path) == read_rows(parts[1:]) == EXPECTED_ROWS[1:]

@@ -1,7 +1,6 @@
 """Exports and uploads that change while a command uses them."""
 
 import shutil
-from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -9,9 +8,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from coded_kmeans import AsyncClient, CodedKMeansError, InvalidInputError, RefusedError
+from coded_kmeans import AsyncClient, InvalidInputError, RefusedError
 from coded_kmeans.api.upload_requests import LOST_SHARES_REASON
-from coded_kmeans.client.sources import source_files
 from coded_kmeans.client.transfer.upload import Uploader
 from tests.coordinator.support import ROWS, start_cluster
 from tests.support.inputs import read_rows
@@ -22,20 +20,6 @@ from tests.unattended.test_participate import participate
 def cluster():
     with start_cluster() as cluster:
         yield cluster
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/absent-part-loses-the-result.md")
-def test_part_that_vanishes_after_the_upload_is_no_input_error(cluster, tmp_path):
-    def remove_part(_):
-        (tmp_path / "1.npy").unlink()
-        cluster.admin.seal_job(job_id)
-
-    job_id = cluster.create_job(holders="b")
-    for index, rows in enumerate(np.array_split(ROWS["a"], 2)):
-        np.save(tmp_path / f"{index}.npy", rows)
-    with pytest.raises(CodedKMeansError) as raised:
-        participate(cluster, job_id, tmp_path, allow_unchanged=True, on_receipt=remove_part)
-    assert raised.type is CodedKMeansError
 
 
 @pytest.mark.xfail(strict=True, raises=RefusedError, reason="journal/bugs/participate-stores-again-for-any-reason.md")
@@ -66,20 +50,6 @@ def test_partitions_stay_readable_when_the_only_other_one_is_deleted(tmp_path):
     assert len(read_rows([tmp_path / "day=2", tmp_path / "day=3"])) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/score-mixes-two-exports.md")
-def test_part_that_is_renamed_after_the_listing_is_no_input_error(tmp_path, monkeypatch):
-    def open_renamed_file(opener, path):
-        path.rename(path.with_stem("renamed"))
-        return open_file(opener, path)
-
-    np.save(tmp_path / "rows.npy", ROWS["a"])
-    open_file = source_files.FileOpener.open_file
-    monkeypatch.setattr(source_files.FileOpener, "open_file", open_renamed_file)
-    with pytest.raises(CodedKMeansError) as raised:
-        read_rows(tmp_path)
-    assert raised.type is CodedKMeansError
-
-
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="journal/bugs/new-export-ends-wait-for-disks.md")
 def test_export_that_is_rewritten_just_before_the_disks_are_freed_is_no_input_error(cluster, tmp_path, monkeypatch):
     async def refuse_once(*_):
@@ -95,12 +65,3 @@ def test_export_that_is_rewritten_just_before_the_disks_are_freed_is_no_input_er
     monkeypatch.setattr(Uploader, "store_rows", refuse_once)
     with pytest.raises(RefusedError):
         participate(cluster, job_id, path, allow_unchanged=True)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a renumbered inode gives the same file status")
-def test_replacement_with_equal_size_and_times_is_noticed(tmp_path, monkeypatch):
-    np.save(path := tmp_path / "rows.npy", ROWS["a"])
-    sources, status = source_files.open_sources(path), path.stat()
-    fields = {name: getattr(status, name) for name in ("st_size", "st_mtime_ns", "st_ctime_ns")}
-    monkeypatch.setattr(source_files, "read_file_status", lambda _: SimpleNamespace(st_ino=status.st_ino + 1, **fields))
-    assert sources.has_changed_files()

@@ -1,39 +1,16 @@
-"""CSV files whose bytes have two meanings."""
+"""Valid CSV files that are refused without a manifest, because their bytes have two meanings."""
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.csv
 import pytest
 
 from coded_kmeans import InvalidInputError
 from coded_kmeans.client.sources.source_files import open_sources
 from tests.client.test_csv_summaries import ROWS, WIDE_ROWS, count_rows, format_rows
-from tests.client.test_exports import compress_pzstd_frame
-
-CORRELATED_ROWS = (WIDE_ROWS[:600, :1] * WIDE_ROWS[-600:] ** 0.2).round(2)
-DRIFTING_ROWS = (100 + np.random.default_rng(0).normal(0, 2, (600, 5)).cumsum(axis=0)).round(2)
-SPARSE_ROWS = WIDE_ROWS[:300] * (np.random.default_rng(0).random((300, 5)) < 0.3)
-ACCOUNT_ROWS = np.column_stack([WIDE_ROWS[:600, 0], np.repeat(WIDE_ROWS[:120, 1:], 5, axis=0)])
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a record equals the mean too often by chance")
-def test_unlabelled_mean_of_a_single_feature_is_refused(tmp_path):
-    rows = ROWS[:, :1]
-    with pytest.raises(InvalidInputError):
-        count_rows(tmp_path, [format_rows([*rows, rows.mean(axis=0)])], "id,x")
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="two stray quotes give the same bytes")
 def test_address_whose_lines_are_valid_records_is_read(tmp_path):
     assert count_rows(tmp_path, ['T1,"Via Roma, 12\nMilano, IT",5\n'], "id,address,x") == 1
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a spreadsheet's empty row has the same bytes")
-def test_last_row_of_nulls_without_a_null_value_is_refused(tmp_path):
-    pa.csv.write_csv(pa.table({"x": [1, None], "y": [2, None]}), path := tmp_path / "a.csv")
-    assert path.read_bytes().endswith(b"\n1,2\n,\n")
-    with pytest.raises(InvalidInputError):
-        list(open_sources(path, ["x", "y"])[0].read_chunks(10))
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the quantities 1 and 1085 can have the same bytes")
@@ -53,19 +30,6 @@ def test_last_record_with_a_word_as_its_id_is_read(tmp_path):
     assert count_rows(tmp_path, [format_rows(rows, "{}") + format_rows(rows.mean() + 0.05, "guest")], "id,x") == 61
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/partial-summaries-are-read.md")
-def test_subtotal_with_an_id_and_one_sum_is_refused(tmp_path):
-    with pytest.raises(InvalidInputError):
-        count_rows(tmp_path, [format_rows([*ROWS[:30], [ROWS[:30, 0].sum(), 12.5], *ROWS[30:]], "T{}")])
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/totals-of-0-3-0-are-read.md")
-def test_weighted_mean_with_an_id_and_the_name_of_a_merchant_is_refused(tmp_path):
-    content = format_rows(ROWS, "{},ALDI") + format_rows(np.average(ROWS, 0, np.arange(60)), "60,TOTAL")
-    with pytest.raises(InvalidInputError):
-        count_rows(tmp_path, [content], "id,merchant,x,y")
-
-
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a trailer with the row count has the same bytes")
 def test_last_count_that_equals_the_row_count_of_a_small_upload_is_read(tmp_path):
     assert count_rows(tmp_path, ["ALDI,3\nLIDL,0\nREWE,9\nALDI,1\nShell 24,4\n"], "merchant,x") == 5
@@ -74,27 +38,6 @@ def test_last_count_that_equals_the_row_count_of_a_small_upload_is_read(tmp_path
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a line of weighted means has the same bytes")
 def test_last_record_of_the_merchant_total_with_nearly_the_means_is_read(tmp_path):
     assert count_rows(tmp_path, [format_rows(ROWS) + format_rows(ROWS.mean(axis=0) + 0.3, "TOTAL")]) == 61
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/partial-summaries-are-read.md")
-@pytest.mark.parametrize(
-    ("rows", "start", "end", "function"),
-    [
-        pytest.param(ROWS, 20, 40, np.mean, id="inner section of two features"),
-        pytest.param(WIDE_ROWS[:300, :2], 100, 105, np.sum, id="short inner section of two features"),
-        pytest.param(WIDE_ROWS[:300], 100, 105, np.mean, id="means of a short inner section"),
-        pytest.param(WIDE_ROWS[:300], 100, 102, np.max, id="maxima of two inner rows"),
-        pytest.param(SPARSE_ROWS, 100, 103, np.sum, id="sparse section with under three sums"),
-        pytest.param(CORRELATED_ROWS, 0, 300, np.max, id="correlated"),
-        pytest.param(CORRELATED_ROWS[CORRELATED_ROWS[:, 0].argsort()], 0, 20, np.mean, id="sorted"),
-        pytest.param(DRIFTING_ROWS, 0, 20, np.mean, id="drifting"),
-        pytest.param(ACCOUNT_ROWS, 0, 305, np.median, id="ordered by account"),
-    ],
-)
-def test_summary_line_with_the_texts_of_a_record_is_refused(tmp_path, rows, start, end, function):
-    rows = np.insert(rows, end, function(rows[start:end], axis=0), axis=0)
-    with pytest.raises(InvalidInputError):
-        count_rows(tmp_path, [format_rows(rows)], ",".join(["id", *"vwxyz"[: rows.shape[1]]]))
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a line of maxima has the same bytes")
@@ -118,14 +61,6 @@ def test_drifting_prices_that_end_in_the_statistics_of_their_last_rows_are_read(
 def test_record_that_equals_a_header_of_numeric_names_is_read(tmp_path):
     (path := tmp_path / "a.csv").write_text("0,1\n4,7\n0,1\n2,9\n")
     assert len(next(open_sources(path, ["0", "1"])[0].read_chunks(10))) == 3
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a shorter export has the same bytes")
-def test_compressed_file_that_is_truncated_between_frames_is_refused(tmp_path):
-    frames = list(map(compress_pzstd_frame, (b"x,y\n1,2\n", b"3,5\n")))
-    (path := tmp_path / "a.csv.zst").write_bytes(b"".join(frames)[: len(frames[0])])
-    with pytest.raises(InvalidInputError):
-        list(open_sources(path, ["x", "y"])[0].read_chunks(10))
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="journal/bugs/single-imputed-record-is-refused.md")

@@ -27,34 +27,6 @@ def test_withdrawal_under_a_lost_key_refuses_no_other_rows_with_a_new_name(monke
         participate_under_new_key_and_name(cluster, monkeypatch, withdrawing_holder="a")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/zero-byte-part-is-read-as-empty.md")
-def test_truncated_parquet_part_without_an_extension_is_refused(tmp_path):
-    pq.write_table(pa.table(FEATURES), tmp_path / "000000_0")
-    (tmp_path / "000001_0").touch()
-    with pytest.raises(InvalidInputError):
-        read_rows(tmp_path)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/parquet-summary-is-ignored.md")
-def test_stale_part_in_place_of_a_missing_one_is_refused(tmp_path):
-    table, collector = pa.table(FEATURES), []
-    pq.write_table(table, tmp_path / "part.1.parquet", metadata_collector=collector)
-    collector[0].set_file_path("part.0.parquet")
-    pq.write_metadata(table.schema, tmp_path / "_metadata", collector)
-    with pytest.raises(InvalidInputError):
-        read_rows(tmp_path)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/parquet-summary-is-ignored.md")
-def test_stale_part_of_a_selected_partition_is_refused(tmp_path):
-    table, collector = pa.table(FEATURES | {"day": [1, 2]}), []
-    pq.write_to_dataset(table, tmp_path, ["day"])
-    pq.write_to_dataset(table, tmp_path, ["day"], metadata_collector=collector)
-    pq.write_metadata(pa.table(FEATURES).schema, tmp_path / "_metadata", collector)
-    with pytest.raises(InvalidInputError):
-        read_rows(tmp_path / "day=1")
-
-
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a pattern over an incomplete dataset gives this path")
 def test_only_partition_that_still_has_files_is_read(tmp_path):
     collector = []

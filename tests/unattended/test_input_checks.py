@@ -6,6 +6,7 @@ import pytest
 
 from coded_kmeans import CodedKMeansError, InvalidInputError
 from tests.coordinator.support import ROWS, TIMEOUT_SECONDS, start_cluster
+from tests.support.inputs import write_manifest
 
 TABLE = pa.table(list(ROWS["a"].T), ["x", "y"])
 
@@ -35,7 +36,8 @@ def test_invalid_ids_of_a_later_file_are_refused_before_the_upload(cluster, tmp_
     else:
         pq.write_table(TABLE, path := tmp_path / "b.parquet")
     job_id = cluster.create_job(1, holders="", feature_names=["x", "y"])
-    with pytest.raises(InvalidInputError, match=path.name):
+    write_manifest(tmp_path, 1 + (5001 if last_line else len(TABLE)))
+    with pytest.raises(InvalidInputError, match=rf"{path.name}: .*(UTF-8|\['id'\] are missing)"):
         run_night(cluster, job_id, [tmp_path / "a.csv", path], output_directory=tmp_path / "result", id_column="id")
     assert not cluster.clients["a"].list_uploads(job_id)
 

@@ -33,6 +33,7 @@ from coded_kmeans.client.connections.coordinators import UNREACHABLE_TIMEOUT_SEC
 from tests.cli.support import CommandRunner, assign_rows, compute_centers, wait_until
 from tests.coordinator.support import ROWS, TIMEOUT_SECONDS, start_cluster
 from tests.support.guides import ROOT
+from tests.support.inputs import write_manifest
 from tests.unattended.support import CUTOFF, age_job, expire_cutoff
 from tests.unattended.test_holder_minimums import write_profile
 
@@ -69,6 +70,7 @@ def test_command_of_the_unit_survives_restarts_of_itself_and_of_the_cluster(clus
     runner, ids = CommandRunner(tmp_path), [f"{index:05}" for index in range(len(ROWS["a"]))]
     (tmp_path / "accounts").mkdir()
     pq.write_table(pa.table({"account_id": ids, "x": ROWS["a"][:, 0], "y": ROWS["a"][:, 1]}), tmp_path / "accounts/0")
+    write_manifest(tmp_path / "accounts", len(ids))
     *arguments, _ = re.search(r"^ExecStart=\S+ (.*)", UNIT, re.MULTILINE)[1].split()
     arguments.append(cluster.directory / "profiles/a.toml")
 
@@ -297,6 +299,7 @@ def test_deletion_of_the_job_is_no_invalid_input(cluster, callback_name):
 def test_job_is_not_skipped_while_the_export_is_unreadable(cluster, tmp_path, caplog):
     job_id = cluster.create_job(holders="b", name="unreadable")
     np.save(tmp_path / "part.npy", ROWS["a"])
+    write_manifest(tmp_path, len(ROWS["a"]))
     cluster.clients["a"].upload(job_id, tmp_path)
     cluster.admin.seal_job(job_id)
     (tmp_path / "part.npy").rename(tmp_path / ".hidden")
@@ -316,7 +319,7 @@ def test_export_that_vanishes_after_the_upload_is_no_invalid_input(cluster, tmp_
     job_id = cluster.create_job(holders="", name=f"vanishing-{path}")
     np.save(tmp_path / "part.npy", ROWS["a"])
     with pytest.raises(CodedKMeansError, match="a repetition is safe") as raised:
-        participate(cluster, job_id, tmp_path / path, on_receipt=remove_export)
+        participate(cluster, job_id, tmp_path / path, record_count=len(ROWS["a"]), on_receipt=remove_export)
     assert raised.type is CodedKMeansError
 
 
@@ -615,11 +618,13 @@ def test_part_that_is_absent_for_a_while_after_the_upload_loses_no_result(cluste
     (directory := tmp_path / "export").mkdir()
     for index, rows in enumerate(np.array_split(ROWS["a"], 2)):
         np.save(directory / f"{index}.npy", rows)
-    with pytest.raises(InvalidInputError):  # An automatic restart could upload the other part to the next job.
+    write_manifest(directory, len(ROWS["a"]))
+    with pytest.raises(CodedKMeansError, match=r"found 45 records.* a repetition is safe") as raised:
         participate(cluster, "absent-part", directory, on_receipt=remove_part)
+    assert raised.type is CodedKMeansError
     with ThreadPoolExecutor() as executor:
         future = executor.submit(participate, cluster, "absent-part", directory)
-        wait_until(lambda: future.done() or "waiting for the next job" in caplog.text)
+        wait_until(lambda: future.done() or "found 45 records" in caplog.text)
         (tmp_path / "moved").rename(directory / "1.npy")
         assert_result(future.result(), job_id, ROWS["a"])
 

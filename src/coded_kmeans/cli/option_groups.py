@@ -13,7 +13,7 @@ import typer
 from coded_kmeans.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from coded_kmeans.client.sources.source_files import CsvFiles
+    from coded_kmeans.client.sources.source_files import CountedData
     from coded_kmeans.client.synthetic import SyntheticData
     from coded_kmeans.evaluation.local_cluster import LocalClusterOptions
 
@@ -47,7 +47,11 @@ def expand_option_groups(command: Callable[..., None]) -> Callable[..., None]:
 
 
 @dataclass(kw_only=True)
-class CsvOptions:
+class InputOptions:
+    record_count: Annotated[
+        int | None,
+        typer.Option(min=0, help="The source query's count, which all paths together must have, as in a manifest."),
+    ] = None
     decimal_separator: Annotated[
         Literal["point", "comma"] | None,
         typer.Option(help="Of CSV files, which may then have thousands separators. Default: the one that they show."),
@@ -55,11 +59,18 @@ class CsvOptions:
     allow_totals: Annotated[
         bool, typer.Option("--allow-totals", help="Read CSV lines that look like totals as records.")
     ] = False
+    quoting: Annotated[
+        Literal["doubled", "backslash", "none"] | None,
+        typer.Option(help="How CSV files escape a quote in a quoted field. With none, quotes are ordinary text."),
+    ] = None
 
-    def describe_files(self, paths: Sequence[Path]) -> "CsvFiles":
-        from coded_kmeans.client.sources.source_files import CsvFiles
+    def describe_files(self, paths: Sequence[Path]) -> "CountedData":
+        from coded_kmeans.client.sources.source_files import CountedData, CsvFiles
 
-        return CsvFiles(paths, decimal_separator=self.decimal_separator, allow_totals=self.allow_totals)
+        files = CsvFiles(
+            paths, decimal_separator=self.decimal_separator, allow_totals=self.allow_totals, quoting=self.quoting
+        )
+        return CountedData(files, self.record_count)
 
 
 @dataclass(kw_only=True)

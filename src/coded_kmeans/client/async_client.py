@@ -7,6 +7,7 @@ import logging
 import os
 import resource
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from datetime import datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias
@@ -45,7 +46,7 @@ from coded_kmeans.client.report.summary import Report, create_report
 from coded_kmeans.client.required_holders import check_required_holders
 from coded_kmeans.client.result import Result, check_result_directory
 from coded_kmeans.client.sources.row_check import RowCheck, check_sources
-from coded_kmeans.client.sources.source_files import UploadData, open_job_sources
+from coded_kmeans.client.sources.source_files import UploadData, attach_record_count, open_job_sources
 from coded_kmeans.client.transfer.download import download_result
 from coded_kmeans.client.transfer.history import download_history
 from coded_kmeans.client.transfer.share_writer import ShareWriter
@@ -207,6 +208,7 @@ class AsyncClient:
         job_id: str,
         data: UploadData,
         *,
+        record_count: int | None = None,
         name: str | None = None,
         allow_duplicate: bool = False,
         on_progress: ProgressCallback | None = None,
@@ -217,8 +219,10 @@ class AsyncClient:
         Repeating an upload with the same `name` and rows resumes it or returns its receipt. `name` defaults to the
         file names, or for data in memory to a keyed hash. `on_progress` receives completed and total rows.
         Rows that equal an earlier upload's or another file's are refused without `allow_duplicate`.
-        `on_job` receives the job before the rows are read.
+        `on_job` receives the job before the rows are read. `record_count` is the count of the source query. Like an
+        export manifest, it must match the rows before anything is sent.
         """
+        data = attach_record_count(data, record_count)
         on_progress = on_progress or _ignore_event
         async with self._session.watch_revocations():
             job_id, refusal = await self._resolve_upload_job(job_id, on_job)
@@ -241,6 +245,7 @@ class AsyncClient:
         *,
         output_directory: str | os.PathLike[str] | None = None,
         id_column: str | None = None,
+        record_count: int | None = None,
         name: str | None = None,
         allow_duplicate: bool = False,
         allow_unchanged: bool = False,
@@ -255,6 +260,7 @@ class AsyncClient:
         It continues after every outage until `timeout_seconds`, and a repetition resumes. Rows that equal this holder's
         in the previous job of the same name are refused without `allow_unchanged`.
         Raises MissedCutoffError if the job has closed without the rows.
+        CSV, a directory and several files need an export manifest or `record_count`.
         """
         from coded_kmeans.client.participation import Participation  # Importing pyarrow is slow.
 
@@ -264,7 +270,7 @@ class AsyncClient:
             client=self,
             uploader=self._uploader,
             reference=job_id,
-            data=data,
+            data=replace(attach_record_count(data, record_count), is_count_required=True),
             output_directory=None if output_directory is None else Path(output_directory),
             id_column=id_column,
             name=name,
@@ -282,11 +288,13 @@ class AsyncClient:
         job_id: str,
         data: UploadData,
         *,
+        record_count: int | None = None,
         name: str | None = None,
         allow_duplicate: bool = False,
         on_job: JobCallback | None = None,
     ) -> RowCheck:
         """Validate `data` as `upload` does and count the used quantization levels. Nothing about `data` is sent."""
+        data = attach_record_count(data, record_count)
         select_upload_name(data, name)
         job_id, refusal = await self._resolve_upload_job(job_id, on_job)
         if refusal:
@@ -334,11 +342,13 @@ class AsyncClient:
         *,
         output_directory: str | os.PathLike[str] | None = None,
         id_column: str | None = None,
+        record_count: int | None = None,
     ) -> str:
         """Check that `data` is one of this holder's uploads, recompute its labels, and return the upload's name.
 
         With `output_directory`, then save `result` with labels.parquet, which includes `id_column` of `data`.
         """
+        data = attach_record_count(data, record_count)
         await asyncio.to_thread(check_result_directory, output_directory, data)
         verification = await self._prepare_verification(result, data, id_column)
         return await verification.run_in_thread(lambda: verification.run(output_directory))
@@ -349,6 +359,7 @@ class AsyncClient:
         job_id: str,
         data: UploadData | None = None,
         *,
+        record_count: int | None = None,
         iteration: int | None = None,
         on_progress: ProgressCallback | None = None,
     ) -> Report:
@@ -356,6 +367,9 @@ class AsyncClient:
 
         `data` is one of this holder's uploads. It is verified as by `verify_result`, and adds its inertia.
         """
+        if data is None and record_count is not None:
+            raise InvalidInputError("record_count needs data")
+        data = None if data is None else attach_record_count(data, record_count)
         job_id = await self._resolve_job(job_id, "read")
         iteration = None if iteration is None else _convert_index("iteration", iteration)
         upload_name = totals = None

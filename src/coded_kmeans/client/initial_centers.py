@@ -7,7 +7,7 @@ from numpy.typing import ArrayLike
 
 from coded_kmeans.client.row_partition import Rows, partition_rows
 from coded_kmeans.client.sources.row_source import RowSource
-from coded_kmeans.client.sources.source_files import UploadData, open_sources
+from coded_kmeans.client.sources.source_files import UploadData, attach_record_count, open_sources
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import MAX_FEATURE_COUNT
 from coded_kmeans.lloyd.parameters import FeatureTransform
@@ -32,6 +32,7 @@ def fit_initial_centers(
     upper_bounds: ArrayLike = np.inf,
     minimum_row_count: int = DEFAULT_MINIMUM_ROW_COUNT,
     transforms: TransformTable = (),
+    record_count: int | None = None,
 ) -> Rows:
     """Return `cluster_count` means, each of at least `minimum_row_count` rows that are not all equal.
 
@@ -43,6 +44,7 @@ def fit_initial_centers(
             f"cluster_count must be at least 1 and minimum_row_count at least 2, "
             f"got {cluster_count} and {minimum_row_count}"
         )
+    data = attach_record_count(data, record_count)
     sample_row_count = max(SAMPLE_ROW_COUNT, 4 * cluster_count * minimum_row_count)
     feature_transforms: tuple[FeatureTransform, ...] = ()
     if transforms:

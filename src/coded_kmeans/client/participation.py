@@ -9,7 +9,7 @@ import errno
 import logging
 import os
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from itertools import chain
@@ -35,9 +35,10 @@ from coded_kmeans.client.output_directory import check_output_directory
 from coded_kmeans.client.result import DOWNLOAD_NAMES, Result, check_result_directory
 from coded_kmeans.client.scoring import read_blocks
 from coded_kmeans.client.sources.frames import convert_frame
+from coded_kmeans.client.sources.manifests import IncompleteExportError
 from coded_kmeans.client.sources.row_source import RowSource, read_file_mode
 from coded_kmeans.client.sources.scanned_rows import ScannedRows, format_source_names
-from coded_kmeans.client.sources.source_files import FileSources, UploadData, list_paths, open_job_sources
+from coded_kmeans.client.sources.source_files import CountedData, list_paths, open_job_sources
 from coded_kmeans.client.transfer.upload import ScannedUpload, Uploader, select_upload_name
 from coded_kmeans.client.verification import check_id_column
 from coded_kmeans.client.waiting import POLL_BACKOFF_FACTOR, describe_state, has_succeeded
@@ -72,7 +73,7 @@ class Participation:
     client: "AsyncClient"
     uploader: Uploader
     reference: str
-    data: UploadData
+    data: CountedData
     output_directory: Path | None
     id_column: str | None
     name: str | None
@@ -93,8 +94,9 @@ class Participation:
     async def run(self, timeout_seconds: float | None) -> Result:
         check_id_column(self.id_column, self.output_directory)
         select_upload_name(self.data, self.name)
-        if hasattr(self.data, "__arrow_c_stream__") and not isinstance(self.data, RowSource):
-            self.data = await asyncio.to_thread(convert_frame, self.data)  # A stream can be read only once.
+        if hasattr(frame := self.data.data, "__arrow_c_stream__") and not isinstance(frame, RowSource):
+            table = await asyncio.to_thread(convert_frame, frame)  # A stream can be read only once.
+            self.data = replace(self.data, data=table)
         delays = generate_backoff_delays(MAXIMUM_RETRY_INTERVAL_SECONDS)
         try:
             async with asyncio.timeout(timeout_seconds) as timeout:
@@ -123,12 +125,17 @@ class Participation:
             raise InvalidInputError(f"{', '.join(missing_paths)}: no such file or directory")
         if unreadable_paths := [str(path) for path in paths if not os.access(path, os.R_OK, effective_ids=True)]:
             raise InvalidInputError(f"{', '.join(unreadable_paths)}: the path is not readable")
+        self.data.check_required_count()
 
     def _is_input_at_fault(self, error: InvalidInputError) -> bool:
-        """Return False if the selected job was deleted or the storage failed, because a repetition may then succeed."""
+        """Return False if a repetition may succeed: the job was deleted, the storage failed, or valid files vanished.
+
+        The required record count keeps a repetition from uploading the remaining parts.
+        """
         if isinstance(error, NotFoundError):
             return self._job_id is None
-        if isinstance(error, EmptySourceError) or isinstance(cause := _find_system_error(error), PATH_ERRORS):
+        cause = _find_system_error(error)
+        if isinstance(error, EmptySourceError | IncompleteExportError) or isinstance(cause, PATH_ERRORS):
             return not self._scans
         return cause is None
 
@@ -162,14 +169,7 @@ class Participation:
         previous_job_id, comparison_time, loop = None, 0.0, asyncio.get_running_loop()
         delays = generate_backoff_delays(MAXIMUM_POLL_INTERVAL_SECONDS, POLL_BACKOFF_FACTOR)
         comparison_delays = generate_backoff_delays(MAXIMUM_RETRY_INTERVAL_SECONDS)
-        compared_sources: list[Sequence[RowSource]] = []
-        listing_time, listing_delays = 0.0, generate_backoff_delays(MAXIMUM_RETRY_INTERVAL_SECONDS)
         while True:
-            if previous_job_id and loop.time() >= listing_time:
-                # The closed job may have these rows after all, if a part was absent during the comparison.
-                if await asyncio.to_thread(any, map(_has_only_added_files, compared_sources)):
-                    previous_job_id = None
-                listing_time = loop.time() + next(listing_delays)
             today = datetime.fromtimestamp(time.time(), UTC).date()
             is_past_date = reference.job_date is not None and reference.job_date < today
             with contextlib.suppress(*([] if is_past_date else [NotFoundError])):
@@ -182,7 +182,6 @@ class Participation:
                             return job
                         logger.warning("%s has other rows of this holder; waiting for the next job", describe_job(job))
                         previous_job_id = job.job_id
-                        compared_sources = [rows.sources for rows in self._scans.values()]
                     except InvalidInputError as error:  # They are unreadable, or for other features or bounds.
                         logger.warning(
                             "cannot tell whether %s has these or other rows: %s; trying again", describe_job(job), error
@@ -366,9 +365,10 @@ class Participation:
                 raise
             status = await self.client.get_status(upload.request.job_id)
             if status.state == "open" and isinstance(error, RefusedError) and FULL_DISKS_CAUSE in str(error):
-                sources = upload.rows.sources
-                if isinstance(sources, FileSources) and await asyncio.to_thread(sources.has_changed_files):
-                    raise  # Only a new command reads the new export.
+                try:
+                    await asyncio.to_thread(upload.rows.check_files)
+                except InvalidInputError:
+                    raise error from None  # Only a new command reads the new export.
                 raise UnavailableError(str(error)) from error
             uploads = await self.client.list_uploads(status.job_id)
             if status.state == "open" or await self._find_equal_upload(status.job_id, uploads):
@@ -390,12 +390,6 @@ class Participation:
                     await self._store_upload(upload)
             previous_status = status
             await asyncio.sleep(next(delays))
-
-
-def _has_only_added_files(sources: Sequence[RowSource]) -> bool:
-    with contextlib.suppress(InvalidInputError):  # The next call may succeed after a storage error.
-        return isinstance(sources, FileSources) and not sources.has_rewritten_files() and sources.has_changed_files()
-    return False
 
 
 def _find_system_error(error: BaseException | None) -> OSError | None:

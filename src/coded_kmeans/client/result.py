@@ -33,7 +33,13 @@ from coded_kmeans.client.saved_result import (
 )
 from coded_kmeans.client.scoring import Scorer, count_labels
 from coded_kmeans.client.sources.row_source import RowSource
-from coded_kmeans.client.sources.source_files import UploadData, check_files_are_unchanged, list_paths, open_job_sources
+from coded_kmeans.client.sources.source_files import (
+    UploadData,
+    attach_record_count,
+    check_files_are_unchanged,
+    list_paths,
+    open_job_sources,
+)
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.lloyd.layout import WITHHELD
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -124,21 +130,21 @@ class Result:
         """`cluster_centers_` with the job's transforms inverted: for display, not for `initial_centers`."""
         return invert_transforms(self.cluster_centers_, self.parameters.transforms)
 
-    def predict(self, data: UploadData) -> NDArray[np.int32]:
+    def predict(self, data: UploadData, *, record_count: int | None = None) -> NDArray[np.int32]:
         """Return each row's nearest center, locally, with the job's transforms, validation and tie rule.
 
         `private_center_estimates` replace withheld centers. Only `score` marks the labels that may then be wrong.
         """
-        return np.concatenate([np.empty(0, np.int32), *(each.labels for each in self._score_rows(data))])
+        return np.concatenate([np.empty(0, np.int32), *(each.labels for each in self._score_rows(data, record_count))])
 
-    def compute_distances(self, data: UploadData) -> NDArray[np.float64]:
+    def compute_distances(self, data: UploadData, *, record_count: int | None = None) -> NDArray[np.float64]:
         """Return each row's Euclidean distance to the nearest released center, in transformed units.
 
         Values are not clipped for the distance, so an outlier keeps its full score.
         """
-        return np.concatenate([np.empty(0), *(each.block.distances for each in self._score_rows(data))])
+        return np.concatenate([np.empty(0), *(each.block.distances for each in self._score_rows(data, record_count))])
 
-    def score(self, data: UploadData, *, id_column: str | None = None) -> "pa.Table":
+    def score(self, data: UploadData, *, id_column: str | None = None, record_count: int | None = None) -> "pa.Table":
         """Return each row's `id_column`, `label` as by `predict`, `center_distance` and `own_cluster_fraction`.
 
         `is_center_estimated` marks the labels of withheld clusters, and `is_label_uncertain` those that this holder's
@@ -148,31 +154,39 @@ class Result:
 
         from coded_kmeans.client.score_tables import create_score_tables
 
-        predictions, metadata = self._score_rows(data, id_column), create_table_metadata(self)
+        predictions, metadata = self._score_rows(data, record_count, id_column), create_table_metadata(self)
         return pa.concat_tables(create_score_tables(predictions, self.own_cluster_fractions, id_column, metadata))
 
     def save_scores(
-        self, data: UploadData, output_file: str | os.PathLike[str], *, id_column: str | None = None
+        self,
+        data: UploadData,
+        output_file: str | os.PathLike[str],
+        *,
+        id_column: str | None = None,
+        record_count: int | None = None,
     ) -> int:
         """Stream the table of `score` to a Parquet file, which changes only on success. Return the row count."""
         from coded_kmeans.client.score_tables import create_score_tables, write_score_tables
 
         if (path := Path(output_file)).suffix.lower() != ".parquet":
             raise InvalidInputError(f"{path}: the output file must end in .parquet")
-        predictions, metadata = self._score_rows(data, id_column), create_table_metadata(self)
+        predictions, metadata = self._score_rows(data, record_count, id_column), create_table_metadata(self)
         check_outside_inputs(path, data)
         with report_write_errors(path):
             return write_score_tables(
                 create_score_tables(predictions, self.own_cluster_fractions, id_column, metadata), path
             )
 
-    def _score_rows(self, data: UploadData, id_column: str | None = None) -> Iterator[Prediction]:
+    def _score_rows(
+        self, data: UploadData, record_count: int | None, id_column: str | None = None
+    ) -> Iterator[Prediction]:
         if len(self.withheld_clusters) == len(self.quantized_centers) and not self.private_center_estimates:
             raise CodedKMeansError(
                 f"cannot predict: every center of iteration {self.iteration} is withheld; {VERIFICATION_HINT}"
             )
         if self.withheld_clusters:
             warnings.warn(_describe_predictions(self), stacklevel=3)
+        data = attach_record_count(data, record_count)
         sources = open_job_sources(data, self.parameters, self.column_digest, is_upload=False)
         return self._score_sources(sources, id_column)
 

@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -19,14 +19,17 @@ from coded_kmeans.client.result import (
     replace_result_files,
 )
 from coded_kmeans.client.sources.chunking import rechunk_rows
+from coded_kmeans.client.sources.manifests import get_export_path, is_manifest_path
+from coded_kmeans.client.sources.record_counts import RECORD_COUNT_OPTION, check_record_count
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import count_upload_rows
 from coded_kmeans.client.sources.source_files import (
-    CsvFiles,
+    CountedData,
     check_column_names,
     check_files_are_unchanged,
     get_default_name,
     open_job_sources,
+    record_file_contents,
 )
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.evaluation.comparison import read_chunks
@@ -62,9 +65,14 @@ def load_inputs(
     data_paths: Sequence[Path],
     output_directory: Path,
     show_progress: ProgressDisplay,
-    describe_files: Callable[[Sequence[Path]], CsvFiles],
+    describe_files: Callable[[Sequence[Path]], CountedData],
 ) -> tuple[JobSpec, list[HolderInput]]:
-    """Validate the job, and each path as its holder's upload would."""
+    """Validate the job, and each path as its holder's upload would. A stated record count is that of all paths."""
+    record_count = describe_files(data_paths).record_count
+    described_paths = set(data_paths)  # A shell pattern also matches the manifests of its files.
+    data_paths = [
+        path for path in data_paths if not (is_manifest_path(path) and get_export_path(path) in described_paths)
+    ]
     job = load_job(job_file)
     with open_job_file(job_file) as keys:
         centers_path = get_centers_path(job_file, keys)
@@ -87,9 +95,13 @@ def load_inputs(
     inputs: list[HolderInput] = []
     with show_progress("Validating the input files") as progress:
         for labels_path, path in data_paths_by_labels_path.items():
-            sources = open_job_sources(describe_files([path]), job.parameters, job.column_digest)
+            data = replace(describe_files([path]), record_count=None, has_outer_count=record_count is not None)
+            record_file_contents(sources := open_job_sources(data, job.parameters, job.column_digest))
             inputs.append(HolderInput(str(path), sources, _count_valid_rows(job, sources), labels_path))
             progress.update(len(inputs), len(data_paths))
+    if record_count is not None:
+        names = ", ".join(each.name for each in inputs)
+        check_record_count(RECORD_COUNT_OPTION, record_count, names, sum(each.row_count for each in inputs))
     compute_column_digest(job, inputs)
     return job, inputs
 

@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from coded_kmeans.cli.job_argument import announce_job, resolve_job
-from coded_kmeans.cli.option_groups import CsvOptions, expand_option_groups
+from coded_kmeans.cli.option_groups import InputOptions, expand_option_groups
 from coded_kmeans.cli.options import (
     AllowDuplicate,
     AsJson,
@@ -33,7 +33,7 @@ def upload_rows(
     job_id: JobId,
     data_paths: DataPaths,
     profile: Profile,
-    csv_options: CsvOptions,
+    input_options: InputOptions,
     name: UploadName = None,
     is_dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Validate the rows and count their quantization levels. Send nothing.")
@@ -43,7 +43,7 @@ def upload_rows(
     """Upload a holder's rows as shares. All paths form one upload, and repeating it never counts rows twice."""
     from coded_kmeans.cli.output.progress import show_progress
 
-    files = csv_options.describe_files(data_paths)
+    files = input_options.describe_files(data_paths)
     if is_dry_run:
         with open_client(profile) as client, show_progress("Validating the rows"):
             check = client.check_upload(job_id, files, name=name, allow_duplicate=allow_duplicate, on_job=announce_job)
@@ -52,6 +52,8 @@ def upload_rows(
         headings = "FEATURE", "AVAILABLE LEVELS", "USED LEVELS", "CLIPPED VALUES", "NULL VALUES"
         print_table([headings, *map(astuple, check.features)])
         print(f"\nAll {sum(check.row_counts.values())} rows are valid. Nothing was sent.")
+        for path in check.manifest_paths:
+            print(f"They match {format_value(path)}")
         return
     with open_client(profile) as client, show_progress("Uploading") as progress:
         receipt = client.upload(
@@ -104,7 +106,7 @@ def download_result(
     job_id: JobId,
     output_directory: OutputDirectory,
     profile: Profile,
-    csv_options: CsvOptions,
+    input_options: InputOptions,
     iteration: Annotated[int | None, typer.Option(min=1, help="Default: the latest committed iteration.")] = None,
     data_paths: Annotated[
         list[Path] | None,
@@ -125,12 +127,14 @@ def download_result(
 
     if id_column is not None and not data_paths:
         raise InvalidInputError("--id-column needs --verify with the uploaded files, which contain the ids")
+    if input_options.record_count is not None and not data_paths:
+        raise InvalidInputError("--record-count needs --verify with the uploaded files")
     with open_client(profile) as client:
         job_id = resolve_job(client, job_id, "read")
         with show_progress("Downloading") as progress:
             result = client.download(job_id, iteration=iteration, on_progress=progress.update)
         if data_paths:
-            files = csv_options.describe_files(data_paths)
+            files = input_options.describe_files(data_paths)
             with show_progress("Verifying"):
                 name = client.verify_result(result, files, output_directory=output_directory, id_column=id_column)
             print_verification(result, name)
@@ -144,7 +148,7 @@ def download_result(
 def report_quality(
     job_id: JobId,
     profile: Profile,
-    csv_options: CsvOptions,
+    input_options: InputOptions,
     data_paths: Annotated[
         list[Path] | None,
         typer.Argument(
@@ -163,8 +167,10 @@ def report_quality(
     from coded_kmeans.cli.output.progress import show_progress
     from coded_kmeans.client.output_directory import check_outside_inputs
 
+    if input_options.record_count is not None and not data_paths:
+        raise InvalidInputError("--record-count needs the paths of the uploaded files")
     check_outside_inputs(output_directory, data_paths or [])
-    files = csv_options.describe_files(data_paths) if data_paths else None
+    files = input_options.describe_files(data_paths) if data_paths else None
     with open_client(profile) as client, show_progress("Comparing the iterations") as progress:
         job_id = resolve_job(client, job_id, "read")
         report = client.create_report(job_id, files, iteration=iteration, on_progress=progress.update)

@@ -10,9 +10,9 @@ import typer
 from coded_kmeans.cli import options
 from coded_kmeans.cli.option_groups import (
     ClusterOptions,
-    CsvOptions,
     DataOptions,
     DefaultClusterOptions,
+    InputOptions,
     JobOptions,
     expand_option_groups,
 )
@@ -45,7 +45,7 @@ def simulate_job(
     data_paths: HolderPaths,
     cluster_options: ClusterOptions,
     output_directory: options.OutputDirectory,
-    csv_options: CsvOptions,
+    input_options: InputOptions,
 ) -> None:
     """Run a job on a temporary local cluster. Each path is one holder."""
     from coded_kmeans.cli.output.progress import show_progress
@@ -60,7 +60,7 @@ def simulate_job(
     )
 
     cluster = cluster_options.create_local_options()
-    job, inputs = load_inputs(job_file, data_paths, output_directory, show_progress, csv_options.describe_files)
+    job, inputs = load_inputs(job_file, data_paths, output_directory, show_progress, input_options.describe_files)
     inputs = sort_inputs(group_inputs(inputs, None))
     cluster.check_job(job, sum(holder_input.row_count for holder_input in inputs))
     create_output_directory(output_directory)
@@ -78,7 +78,7 @@ def compute_reference(
     job_file: options.JobFile,
     data_paths: HolderPaths,
     output_directory: options.OutputDirectory,
-    csv_options: CsvOptions,
+    input_options: InputOptions,
     source_file: Annotated[
         Path | None, typer.Option("--source-state", help="The saved state of the job in initial_centers_from_job.")
     ] = None,
@@ -105,7 +105,7 @@ def compute_reference(
     )
     from coded_kmeans.evaluation.reference_state import load_state, save_state
 
-    job, inputs = load_inputs(job_file, data_paths, output_directory, show_progress, csv_options.describe_files)
+    job, inputs = load_inputs(job_file, data_paths, output_directory, show_progress, input_options.describe_files)
     job = replace(job, parameters=msgspec.structs.replace(job.parameters, seeding_version=seeding_version))
     if source_file and job.initial_centers_from_job is None:
         raise InvalidInputError(f"--source-state needs initial_centers_from_job in {job_file}")
@@ -139,7 +139,7 @@ def compute_reference(
 def fit_centers(
     job_file: options.JobFile,
     data_paths: options.DataPaths,
-    csv_options: CsvOptions,
+    input_options: InputOptions,
     output_file: Annotated[Path, typer.Option("--output", help="The .npy file for the centers.")],
     minimum_row_count: Annotated[int, typer.Option("--minimum-rows", min=2, help="Rows per mean.")] = 20,
 ) -> None:
@@ -156,7 +156,7 @@ def fit_centers(
         if job.cluster_count is None:
             raise InvalidInputError("fit-centers needs cluster_count")
     centers = fit_initial_centers(
-        csv_options.describe_files(data_paths),
+        input_options.describe_files(data_paths),
         cluster_count=job.cluster_count,
         feature_names=job.feature_names,
         lower_bounds=job.lower_bounds,

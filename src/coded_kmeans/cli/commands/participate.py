@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from coded_kmeans.cli.job_argument import announce_job
-from coded_kmeans.cli.option_groups import CsvOptions, expand_option_groups
+from coded_kmeans.cli.option_groups import InputOptions, expand_option_groups
 from coded_kmeans.cli.options import (
     AllowDuplicate,
     DataPaths,
@@ -33,7 +33,7 @@ def participate_in_job(
     data_paths: DataPaths,
     output_directory: OutputDirectory,
     profile: Profile,
-    csv_options: CsvOptions,
+    input_options: InputOptions,
     id_column: Annotated[str | None, typer.Option(help="A column of the files to copy into labels.parquet.")] = None,
     name: UploadName = None,
     allow_duplicate: AllowDuplicate = False,
@@ -67,7 +67,7 @@ def participate_in_job(
     with open_client(profile) as client, show_progress(f"Waiting for job {job_id}") as progress:
         result = client.participate(
             job_id,
-            csv_options.describe_files(data_paths),
+            input_options.describe_files(data_paths),
             output_directory=output_directory,
             id_column=id_column,
             name=name,

@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from coded_kmeans.cli.job_argument import announce_job
-from coded_kmeans.cli.option_groups import CsvOptions, expand_option_groups
+from coded_kmeans.cli.option_groups import InputOptions, expand_option_groups
 from coded_kmeans.cli.options import DataPaths
 from coded_kmeans.cli.output.formatting import format_value
 
@@ -23,7 +23,7 @@ def score_rows(
     ],
     data_paths: DataPaths,
     output_file: Annotated[Path, typer.Option("--output", metavar="FILE.parquet", help="One row per input row.")],
-    csv_options: CsvOptions,
+    input_options: InputOptions,
     id_column: Annotated[str | None, typer.Option(help="A column of the files to copy into the output.")] = None,
     job_file: Annotated[
         Path | None, typer.Option(help="The job's TOML file. Only a download of release 0.2.0 or earlier needs it.")
@@ -39,7 +39,7 @@ def score_rows(
     if result.job:
         announce_job(result.job)
     with warnings.catch_warnings(record=True) as caught_warnings:
-        row_count = result.save_scores(csv_options.describe_files(data_paths), output_file, id_column=id_column)
+        row_count = result.save_scores(input_options.describe_files(data_paths), output_file, id_column=id_column)
     for warning in caught_warnings:
         print(f"warning: {warning.message}", file=sys.stderr)
     print(f"Saved the scores of {row_count} rows to {format_value(output_file)}")

@@ -10,28 +10,29 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.client.sources.row_source import DamagedFileError, open_binary_file
+from coded_kmeans.client.sources.row_source import BuiltInSource, DamagedFileError, open_binary_file
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 from coded_kmeans.lloyd.quantization import NUMERIC_KINDS, remove_mask
 
 
-class ArraySource:
+class ArraySource(BuiltInSource):
     def __init__(self, array: NDArray[Any]) -> None:
         self.name = "array"
         self._rows = remove_mask(array, self.name).reshape(_get_table_shape(self.name, array.shape, array.dtype))
+        self.row_count = len(self._rows)
 
     def read_chunks(self, row_count: int) -> Iterator[NDArray[Any]]:
         for start in range(0, len(self._rows), row_count):
             yield self._rows[start : start + row_count]
 
 
-class NpySource:
+class NpySource(BuiltInSource):
     """Reads with system calls: the pages of a memory map would accumulate in the resident set."""
 
     def __init__(self, path: Path) -> None:
         self.name = str(path)
         with open_binary_file(self.name) as file:
-            self._read_header(file)
+            (self.row_count, _), _, _ = self._read_header(file)
 
     def read_chunks(self, row_count: int) -> Iterator[NDArray[Any]]:
         with open_binary_file(self.name) as file:
@@ -47,6 +48,8 @@ class NpySource:
                 else:
                     self._read_values(file, chunk)
                 yield chunk
+        if self.on_end:
+            self.on_end(total_row_count)
 
     def _read_header(self, file: BufferedReader) -> tuple[tuple[int, int], bool, np.dtype[Any]]:
         try:

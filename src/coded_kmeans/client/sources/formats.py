@@ -12,7 +12,13 @@ import numpy as np
 
 from coded_kmeans.client.sources.arrays import ArraySource, NpySource
 from coded_kmeans.client.sources.csv.context import CsvContext
-from coded_kmeans.client.sources.row_source import RowSource, SourceData, open_binary_file, read_file_mode
+from coded_kmeans.client.sources.row_source import (
+    BuiltInSource,
+    RowSource,
+    SourceData,
+    open_binary_file,
+    read_file_mode,
+)
 from coded_kmeans.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -68,7 +74,7 @@ class FileOpener:
     nullable_indexes: Set[int]
     csv_context: CsvContext = field(default_factory=CsvContext)
 
-    def open_file(self, path: Path, format_path: Path | None = None) -> RowSource:
+    def open_file(self, path: Path, format_path: Path | None = None) -> BuiltInSource:
         suffix, compression = detect_format(path, format_path)
         if suffix == ".npy" and not compression:
             return NpySource(path)

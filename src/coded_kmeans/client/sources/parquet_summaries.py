@@ -1,19 +1,29 @@
 """Refusal of a Parquet dataset that disagrees with its `_metadata`, which has the row groups of all current parts.
 
-Only row counts are compared. The paths in `_metadata` are optional, and pyarrow aborts the process on damaged ones.
+A whole dataset must have its row count. The selected directories must also have the parts that it names, if it does.
 """
 
 import os
+import re
+from collections.abc import Iterable, Iterator, Set
+from contextlib import suppress
 from pathlib import Path
 
-import pyarrow as pa
-import pyarrow.parquet as pq
-
 from coded_kmeans.errors import InvalidInputError
+
+_FILE_PATH_PATTERN = re.compile(rb"\x18(?=([\x80-\xff]?[\x01-\x7f])([^\x00-\x1f]{1,4096}\.parquet)\x16)")
+"""`ColumnChunk.file_path` in Thrift's compact protocol: field header, varint length, text, header of `file_offset`.
+
+pyarrow aborts the process on damaged column metadata, and needs about 14 times the file's size in memory.
+"""
+_ADVICE = "repeat the export into a new directory, or pass --record-count (record_count=) if _metadata is outdated"
 
 
 def _read_row_count(path: Path) -> int:
     """Return 0 unless `path` is a valid Parquet file."""
+    import pyarrow as pa  # Importing pyarrow is slow.
+    import pyarrow.parquet as pq
+
     if not path.is_file():
         return 0
     try:
@@ -27,26 +37,79 @@ def _read_row_count(path: Path) -> int:
         return 0
 
 
-def _count_visible_rows(path: Path, visited_paths: set[str]) -> int:
-    if (real_path := os.path.realpath(path)) in visited_paths:
-        return 0
+def _iterate_visible_files(path: Path, visited_paths: set[Path]) -> Iterator[Path]:
+    """Yield resolved paths."""
+    if (real_path := Path(os.path.realpath(path))) in visited_paths:
+        return
     visited_paths.add(real_path)
     if not path.is_dir():
-        return _read_row_count(path)
-    entries = (entry for entry in path.iterdir() if not entry.name.startswith((".", "_")))
-    return sum(_count_visible_rows(entry, visited_paths) for entry in entries)
-
-
-def check_parquet_summary(path: Path) -> None:
-    """`path` is named `_metadata`. It is ignored if it has only a schema or another format, or no Parquet parts."""
-    try:
-        declared_count = _read_row_count(path)
-        row_count = _count_visible_rows(path.parent, set()) if declared_count else 0
-    except PermissionError:  # A holder may have access only to its own partition.
+        yield real_path
         return
+    for entry in path.iterdir():
+        if not entry.name.startswith((".", "_")):
+            yield from _iterate_visible_files(entry, visited_paths)
+
+
+def _is_parquet_file(path: Path) -> bool:
+    if not path.is_file():
+        return False
+    with path.open("rb") as file:
+        return file.read(4) == b"PAR1"
+
+
+def _is_whole_dataset(directory: Path, input_files: Set[Path]) -> bool:
+    """Return whether the resolved `input_files` include every part below `directory`, and not just one partition."""
+    subdirectories = list(filter(Path.is_dir, directory.glob("[!._]*")))
+    if len(subdirectories) == 1 and all(subdirectories[0] in file.parents for file in input_files):
+        return False
+    return not any(
+        file not in input_files and _is_parquet_file(file) for file in _iterate_visible_files(directory, set())
+    )
+
+
+def _check_row_count(summary_path: Path) -> None:
+    """A summary is ignored if it has only a schema or another format, or if there are no Parquet parts."""
+    directory, declared_count = summary_path.parent, _read_row_count(summary_path)
+    row_count = sum(map(_read_row_count, _iterate_visible_files(directory, set()))) if declared_count else 0
     if row_count not in (0, declared_count):
         raise InvalidInputError(
-            f"{path} declares {declared_count} rows, but the Parquet files in {path.parent} have {row_count}, so a "
-            "part is missing, damaged or left from an earlier write; repeat the export into a new directory, or "
-            f"delete {path.name} if it is outdated"
+            f"{summary_path} declares {declared_count} rows, but the Parquet files in {directory} have {row_count}, "
+            f"so a part is missing, damaged or left from an earlier write; {_ADVICE}"
         )
+
+
+def _read_part_paths(summary_path: Path) -> set[Path]:
+    matches = {match.groups() for match in _FILE_PATH_PATTERN.finditer(summary_path.read_bytes())}
+    return {
+        summary_path.parent / os.fsdecode(name)
+        for varint, name in matches
+        if len(name) == sum((byte & 0x7F) << 7 * index for index, byte in enumerate(varint))
+    }
+
+
+def _check_part_names(summary_path: Path, input_files: Set[Path]) -> None:
+    """Compare each directory that has both input files and listed parts."""
+    listed_paths = _read_part_paths(summary_path)
+    directories = {path.parent for path in listed_paths} & {path.parent for path in input_files}
+    for path in sorted(path for path in listed_paths ^ input_files if path.parent in directories):
+        if path in listed_paths and not path.exists():
+            raise InvalidInputError(f"{path} is missing, but {summary_path} lists it; {_ADVICE}")
+        if path in input_files and _read_row_count(path):
+            raise InvalidInputError(f"{summary_path} does not list {path}, which may be of an earlier write; {_ADVICE}")
+
+
+def check_parquet_summaries(files: Iterable[Path], hidden_paths: Iterable[Path]) -> None:
+    """Check `files` against each `_metadata` above them. One among `hidden_paths` is that of an input directory."""
+    whole_datasets = {path.parent for path in hidden_paths if path.name == "_metadata"}
+    files_by_directory: dict[Path, set[Path]] = {}
+    for file in files:
+        real_path = Path(os.path.realpath(file))
+        for directory in (*map(Path.resolve, whole_datasets.intersection(file.parents)), *real_path.parents):
+            files_by_directory.setdefault(directory, set()).add(real_path)
+    whole_datasets = set(map(Path.resolve, whole_datasets))
+    for directory, input_files in files_by_directory.items():
+        with suppress(PermissionError):  # A holder may have access only to its own partition.
+            if (summary_path := directory / "_metadata").is_file():
+                if directory in whole_datasets or _is_whole_dataset(directory, input_files):
+                    _check_row_count(summary_path)
+                _check_part_names(summary_path, input_files)

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from coded_kmeans.client.sources.file_listing import FileSources
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import UploadScan
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -31,6 +32,8 @@ class RowCheck:
     row_counts: dict[str, int]
     """By source name, in row order."""
     features: list[FeatureUsage]
+    manifest_paths: list[str]
+    """The export manifests that the rows match."""
 
 
 def check_sources(
@@ -45,4 +48,5 @@ def check_sources(
     names = parameters.feature_names or map(str, range(feature_count))
     available_counts = quantize_rows(np.array([parameters.upper_bounds]), parameters, "upper_bounds")[0] + 1
     counts = (each.tolist() for each in (available_counts, is_used.sum(axis=1), scan.clipped_counts, scan.null_counts))
-    return RowCheck(scan.row_counts, list(map(FeatureUsage, names, *counts)))
+    manifest_paths = sources.manifest_paths if isinstance(sources, FileSources) else []
+    return RowCheck(scan.row_counts, list(map(FeatureUsage, names, *counts)), list(map(str, manifest_paths)))

@@ -1,7 +1,8 @@
 """The interface of a stream of a holder's rows, and file access that raises InvalidInputError."""
 
 import os
-from collections.abc import Iterator
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from io import BufferedReader
 from pathlib import Path
@@ -23,6 +24,19 @@ class RowSource(Protocol):
 
     def read_chunks(self, row_count: int) -> Iterator[NDArray[Any]]:
         """Yield all rows as 2-D arrays of exactly `row_count` rows, except for the last. Each call starts at row 0."""
+
+
+class BuiltInSource(ABC):
+    """A RowSource of this package, which reports its row count."""
+
+    name: str
+    row_count: int | None = None
+    """Known without a pass, except for CSV."""
+    on_end: Callable[[int], None] | None = None
+    """Receives the row count after each complete pass over a file."""
+
+    @abstractmethod
+    def read_chunks(self, row_count: int) -> Iterator[NDArray[Any]]: ...
 
 
 class DataFrame(Protocol):
@@ -48,6 +62,14 @@ def read_file_status(path: Path) -> os.stat_result | None:
         return None
     except OSError as error:
         raise InvalidInputError(f"{path}: cannot read the path: {error.strerror}") from error
+
+
+@contextmanager
+def report_path_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise InvalidInputError(f"{error.filename}: cannot read the path: {error.strerror}") from error
 
 
 @contextmanager

@@ -13,9 +13,9 @@ import xxhash
 from numpy.typing import NDArray
 
 from coded_kmeans.client.sources.chunking import rechunk_rows
+from coded_kmeans.client.sources.file_listing import FileSources
 from coded_kmeans.client.sources.row_multiset import HASH_WORD_COUNT, sum_row_hashes
 from coded_kmeans.client.sources.row_source import RowSource
-from coded_kmeans.client.sources.source_files import FileSources
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.quantization import quantize_rows
@@ -134,12 +134,13 @@ class ScannedRows:
         return rechunk_rows(self._read_verified_chunks(), segment_row_count)
 
     def check_files(self) -> None:
-        """Raise InvalidInputError if the files have changed since the scan. A rewritten one causes another pass."""
+        """Raise InvalidInputError if the files have changed since the scan. A new identity causes another pass."""
         if isinstance(self.sources, FileSources):
             self.sources.check_listing()
-            if self.sources.has_rewritten_files():
+            if new_identities := self.sources.find_new_identities():
                 for _ in self._read_verified_chunks():
                     pass
+                self.sources.identities |= new_identities
 
     def _read_verified_chunks(self) -> Iterator[NDArray[np.uint32]]:
         hasher, chunks = RowHasher(), read_quantized_chunks(self.sources, self.parameters)

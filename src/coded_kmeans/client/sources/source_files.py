@@ -2,23 +2,31 @@
 
 import logging
 import os
-from collections.abc import Iterator, Sequence, Set
-from dataclasses import KW_ONLY, dataclass
+from collections.abc import Sequence, Set
+from dataclasses import KW_ONLY, dataclass, replace
+from functools import partial
 from pathlib import Path
-from stat import S_ISDIR
-from typing import Literal, TypeAlias
+from typing import Any, TypeAlias, get_args
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from coded_kmeans.api.objects import compute_token
 from coded_kmeans.api.records import check_column_digest
-from coded_kmeans.client.sources.csv.context import UNBOUNDED, CsvContext
+from coded_kmeans.client.sources.csv.context import UNBOUNDED, CsvContext, DecimalSeparator, Quoting
+from coded_kmeans.client.sources.file_listing import FileSources
 from coded_kmeans.client.sources.formats import FileOpener, open_source
-from coded_kmeans.client.sources.hidden_files import check_hidden_path
-from coded_kmeans.client.sources.row_source import RowSource, SourceData, read_file_mode, read_file_status
-from coded_kmeans.client.sources.table_directories import check_directory, check_enclosing_directories
-from coded_kmeans.errors import CodedKMeansError, EmptySourceError, InvalidInputError
+from coded_kmeans.client.sources.manifests import is_manifest_path
+from coded_kmeans.client.sources.parquet_summaries import check_parquet_summaries
+from coded_kmeans.client.sources.record_counts import (
+    RECORD_COUNT_OPTION,
+    CountedSource,
+    ExportCheck,
+    check_record_count,
+    require_record_count,
+)
+from coded_kmeans.client.sources.row_source import BuiltInSource, RowSource, SourceData, report_path_errors
+from coded_kmeans.errors import EmptySourceError, InvalidInputError
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.transforms import find_nullable_indexes, invert_transforms
 
@@ -31,32 +39,70 @@ class CsvFiles:
 
     paths: str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
     _: KW_ONLY
-    decimal_separator: Literal["point", "comma"] | None = None
+    decimal_separator: DecimalSeparator | None = None
     """If set, numbers may have thousands separators."""
     allow_totals: bool = False
     """Read a line with a label such as `Total`, or with the sums of other lines, as a record."""
+    quoting: Quoting | None = None
+    """How a quoted field escapes a quote. With "none", quotes are ordinary text."""
 
     def __post_init__(self) -> None:
         if self.decimal_separator not in ("point", "comma", None):
             raise InvalidInputError(f"decimal_separator must be 'point' or 'comma', got {self.decimal_separator!r}")
+        if self.quoting not in (*get_args(Quoting), None):
+            raise InvalidInputError(f"quoting must be one of {get_args(Quoting)}, got {self.quoting!r}")
         if not list_paths(self.paths):
             raise InvalidInputError("paths must be a path or a non-empty list of paths")
 
 
-UploadData: TypeAlias = SourceData | Sequence[str | os.PathLike[str]] | CsvFiles
+PlainData: TypeAlias = SourceData | Sequence[str | os.PathLike[str]] | CsvFiles
+
+
+@dataclass(frozen=True)
+class CountedData:
+    """An input with what its holder has stated about its record count."""
+
+    data: PlainData
+    record_count: int | None = None
+    is_count_required: bool = False
+    """Without `record_count`, apply `require_record_count`."""
+    has_outer_count: bool = False
+    """The caller compares a record count that includes other inputs."""
+
+    def check_required_count(self) -> None:
+        if self.is_count_required and self.record_count is None and (paths := list_paths(self.data)):
+            require_record_count(paths)
+
+
+UploadData: TypeAlias = PlainData | CountedData
+
+
+def attach_record_count(data: UploadData, record_count: int | None) -> CountedData:
+    """Return `data` with the public parameter `record_count`, which every later `open_sources` checks."""
+    counted = data if isinstance(data, CountedData) else CountedData(data)
+    if record_count is None:
+        return counted
+    if isinstance(record_count, bool) or not isinstance(record_count, int | np.integer) or record_count < 0:
+        raise InvalidInputError(f"record_count must be a non-negative integer, got {record_count!r}")
+    return replace(counted, record_count=int(record_count))
 
 
 def open_job_sources(
     data: UploadData, parameters: JobParameters, expected_column_digest: str | None = None, is_upload: bool = True
 ) -> list[RowSource]:
-    """Return sources with the job's columns and nullable features. They yield rows in input units."""
+    """Return sources with the job's columns and nullable features. They yield rows in input units.
+
+    Unless `is_upload` is set, the caller makes one pass, and then calls `check_files_are_unchanged`.
+    """
     nullable_indexes = find_nullable_indexes(parameters.transforms)
     bounds = invert_transforms(
         np.array([parameters.lower_bounds, parameters.upper_bounds], np.float64), parameters.transforms
     )
     if parameters.clip and not (is_upload and parameters.maximum_clipped_fraction <= 0.5):
         bounds = np.array(UNBOUNDED)  # A reading is valid even if most of its values are outside the bounds.
-    return open_sources(data, parameters.feature_names, expected_column_digest, nullable_indexes, bounds)
+    return open_sources(
+        data, parameters.feature_names, expected_column_digest, nullable_indexes, bounds, is_single_pass=not is_upload
+    )
 
 
 def open_sources(
@@ -65,120 +111,108 @@ def open_sources(
     expected_column_digest: str | None = None,
     nullable_indexes: Set[int] = frozenset(),
     input_bounds: ArrayLike = UNBOUNDED,
+    *,
+    is_single_pass: bool = False,
 ) -> list[RowSource]:
-    """Return the sources in row order. Among several files, those with a valid header and no rows are omitted."""
-    if paths := list_paths(data):
-        files = data if isinstance(data, CsvFiles) else CsvFiles(paths)
-        csv_context = CsvContext(files.decimal_separator, files.allow_totals, input_bounds)
-        sources = _open_files(paths, feature_names, nullable_indexes, csv_context)
+    """Return the sources in row order. Among several files, those with a valid header and no rows are omitted.
+
+    A record count is compared at once if the formats store their row counts, and otherwise at the end of a pass.
+    """
+    counted = attach_record_count(data, None)
+    sources: list[RowSource]
+    if paths := list_paths(counted):
+        sources = FileSources(paths)
+        try:
+            with report_path_errors():
+                _open_files(sources, counted, feature_names, nullable_indexes, input_bounds)
+        except InvalidInputError:
+            if is_single_pass:
+                sources.check_unchanged(include_hidden_paths=False)
+            raise
     else:
-        sources = [open_source(data, feature_names, nullable_indexes)]  # type: ignore[arg-type]
+        source = open_source(counted.data, feature_names, nullable_indexes)  # type: ignore[arg-type]
+        sources = [source if counted.record_count is None else _apply_record_count(source, counted.record_count)]
     check_column_digest(sources[0].name, check_column_names(sources, feature_names), expected_column_digest)
+    if is_single_pass:
+        record_file_contents(sources)
     return sources
 
 
-class FileSources(list[RowSource]):
-    """The files of `paths` that have rows, in row order."""
-
-    def __init__(self, paths: list[Path]) -> None:
-        self._paths = paths
-        self.files, self.hidden_paths = _list_files(paths)
-        self._file_sizes = list(map(_read_file_size, self.files))
-        self._file_versions = list(map(_read_file_version, self.files))
-        self.column_names: Sequence[str] = ()
-        """The features of the visible tables, if there are any."""
-
-    def check_hidden_paths(self) -> None:
-        real_paths = set(map(os.path.realpath, self.files))
-        for path in self.hidden_paths:
-            check_hidden_path(path, self.column_names, real_paths)
-
-    def check_listing(self) -> None:
-        """Refuse files that have appeared or changed their size. The second pass reads each listed source once."""
-        files, self.hidden_paths = _list_files(self._paths)
-        changed_files = set(files).symmetric_difference(self.files) or [
-            file for file, size in zip(self.files, self._file_sizes, strict=True) if _read_file_size(file) != size
-        ]
-        if changed_files:
-            raise InvalidInputError(f"{min(changed_files)}: the file was written or removed during the upload")
-        self.check_hidden_paths()
-
-    def has_rewritten_files(self) -> bool:
-        """Return whether a file was modified or replaced. Its rows may be the same."""
-        versions = map(_read_file_version, self.files)
-        return any(new.isdisjoint(old) for new, old in zip(versions, self._file_versions, strict=True))
-
-    def has_changed_files(self) -> bool:
-        """Return whether a file was added, removed or rewritten, or the paths can no longer be listed."""
-        try:
-            self.check_listing()
-            return self.has_rewritten_files()
-        except InvalidInputError:
-            return True
+def record_file_contents(sources: Sequence[RowSource]) -> None:
+    """Call this before the passes that `check_files_are_unchanged` follows."""
+    if isinstance(sources, FileSources):
+        sources.record_contents()
 
 
 def check_files_are_unchanged(sources: Sequence[RowSource]) -> None:
-    """A single pass could otherwise mix the parts of two exports. The new export may be valid input."""
-    if isinstance(sources, FileSources) and sources.has_changed_files():
-        raise CodedKMeansError("the input files changed while they were being read; repeat after the export has ended")
+    """A single pass could otherwise mix the parts of two exports."""
+    if isinstance(sources, FileSources):
+        sources.check_unchanged()
 
 
-def _read_file_version(path: Path) -> set[tuple[int, int] | None]:
-    """An unchanged file keeps one of the elements: FUSE may renumber its inode, and a new link changes its ctime."""
-    status = read_file_status(path)
-    return {(status.st_ino, status.st_mtime_ns), (status.st_ctime_ns, status.st_mtime_ns)} if status else {None}
-
-
-def _read_file_size(path: Path) -> int | None:
-    status = read_file_status(path)
-    return status.st_size if status else None
-
-
-def _list_files(paths: list[Path]) -> tuple[list[Path], list[Path]]:
-    """Return the files in row order, and the files and directories that were skipped."""
-    files: dict[str, Path] = {}
-    hidden_paths: list[Path] = []
-    try:
-        for file in (file for path in paths for file in _iterate_files(path, hidden_paths)):
-            if (real_path := os.path.realpath(file)) in files:
-                raise InvalidInputError(
-                    f"{files[real_path]} and {file} are the same file, so its rows would count twice"
-                )
-            files[real_path] = file
-        check_enclosing_directories(files.values(), hidden_paths)
-    except OSError as error:
-        raise InvalidInputError(f"{error.filename}: cannot read the path: {error.strerror}") from error
-    return list(files.values()), hidden_paths
+def _apply_record_count(source: RowSource, record_count: int) -> RowSource:
+    if not isinstance(source, BuiltInSource) or source.row_count is None:
+        return CountedSource(source, record_count)
+    check_record_count(RECORD_COUNT_OPTION, record_count, source.name, source.row_count)
+    return source
 
 
 def _open_files(
-    paths: list[Path], feature_names: Sequence[str], nullable_indexes: Set[int], csv_context: CsvContext
-) -> list[RowSource]:
-    sources, opener = FileSources(paths), FileOpener(feature_names, nullable_indexes, csv_context)
+    sources: FileSources,
+    data: CountedData,
+    feature_names: Sequence[str],
+    nullable_indexes: Set[int],
+    input_bounds: ArrayLike,
+) -> None:
+    """Append the sources of the listed files. Those with the same CSV options are checked together."""
+    paths = list_paths(data)
+    data.check_required_count()
+    export = ExportCheck(paths, sources.files, sources.listed_manifest_paths, data.record_count, data.has_outer_count)
+    sources.manifest_paths = export.manifest_paths
+    check_parquet_summaries([file for file in sources.files if not export.has_count(file)], sources.hidden_paths)
+    csv_files = data.data if isinstance(data.data, CsvFiles) else CsvFiles(paths)
+    openers: dict[tuple[Any, ...], FileOpener] = {}
     for file in sources.files:
+        options = _get_csv_options(file, csv_files, export)
+        if (key := tuple(options.values())) not in openers:
+            openers[key] = FileOpener(feature_names, nullable_indexes, CsvContext(input_bounds=input_bounds, **options))
         try:
-            sources.append(opener.open_file(file))
+            sources.append(source := openers[key].open_file(file))
         except EmptySourceError:
+            export.finish_file(file, 0)
             if len(sources.files) == 1:
                 raise
+            continue
+        source.on_end = partial(export.finish_file, file)
+        if source.row_count is not None:
+            export.check_row_count(file, source.row_count)
     tables = (each for each in sources if not getattr(each, "has_vector_column", True))
     sources.column_names = feature_names or getattr(next(tables, None), "column_names", ())
-    for name, column_names in csv_context.empty_file_columns.items() if not feature_names else ():
-        if (
-            column_names
-            and sources.column_names
-            and hash_column_names(column_names) != hash_column_names(sources.column_names)
-        ):
-            raise InvalidInputError(f"{name}: its only line differs from the column names of the other files")
+    contexts = [opener.csv_context for opener in openers.values()]
+    for context in contexts if sources.column_names and not feature_names else ():
+        for name, column_names in context.empty_file_columns.items():
+            if column_names and hash_column_names(column_names) != hash_column_names(sources.column_names):
+                raise InvalidInputError(f"{name}: its only line differs from the column names of the other files")
     sources.check_hidden_paths()
     if not sources:
         raise EmptySourceError(f"{', '.join(map(str, paths))}: there are no rows")
     nonempty_paths = {path for file in sources.files for path in (file, *file.parents)}
-    for path in paths:
-        if path not in nonempty_paths:  # It may be an empty partition, or a mount point without its file system.
+    for path in paths:  # A directory may be an empty partition, or a mount point without its file system.
+        if path not in nonempty_paths and not is_manifest_path(path):
             logger.warning("%s: the directory has no visible files, so it adds no rows", path)
-    csv_context.has_later_source = sources[-1].name not in csv_context.source_names
-    return sources
+    for context in contexts:
+        context.last_source_name = sources[-1].name
+
+
+def _get_csv_options(file: Path, csv_files: CsvFiles, export: ExportCheck) -> dict[str, Any]:
+    """Return fields of CsvContext. A summary line would fail a record count, so the heuristics are then skipped."""
+    return {
+        "decimal_separator": export.get_csv_option(file, "decimal_separator", csv_files.decimal_separator),
+        "quoting": export.get_csv_option(file, "quoting", csv_files.quoting),
+        "delimiter": export.get_csv_option(file, "delimiter"),
+        "allow_totals": csv_files.allow_totals or export.has_count(file),
+        "has_record_count": export.has_count(file),
+    }
 
 
 def hash_column_names(column_names: Sequence[str]) -> str:
@@ -204,6 +238,8 @@ def check_column_names(sources: Sequence[RowSource], feature_names: Sequence[str
 
 def get_default_name(data: UploadData) -> str | None:
     """Return the base names of the paths in `data`, or None for an array or a data frame."""
+    if isinstance(data, CountedData):
+        return get_default_name(data.data)
     if isinstance(data, RowSource):
         return Path(data.name).name
     return "+".join(os.path.basename(os.path.abspath(path)) for path in list_paths(data)) or None
@@ -211,6 +247,8 @@ def get_default_name(data: UploadData) -> str | None:
 
 def list_paths(data: UploadData) -> list[Path]:
     """Return an empty list for data in memory."""
+    if isinstance(data, CountedData):
+        return list_paths(data.data)
     if isinstance(data, CsvFiles):
         return list_paths(data.paths)
     items = data if isinstance(data, list | tuple) else [data]
@@ -218,19 +256,3 @@ def list_paths(data: UploadData) -> list[Path]:
         raise InvalidInputError("an input path must not be empty")
     paths = [Path(item) for item in items if isinstance(item, str | os.PathLike)]
     return paths if len(paths) == len(items) else []
-
-
-def _iterate_files(path: Path, hidden_paths: list[Path], ancestors: tuple[str, ...] = ()) -> Iterator[Path]:
-    """Traverse depth-first, in code point order. Names that start with `.` or `_` only go to `hidden_paths`."""
-    if not S_ISDIR(read_file_mode(path)):
-        yield path
-        return
-    if (real_path := os.path.realpath(path)) in ancestors:
-        raise InvalidInputError(f"{path}: symbolic links form a cycle, because it leads to {real_path}")
-    names = sorted(os.listdir(path))
-    check_directory(path, names)
-    for name in names:
-        if name.startswith((".", "_")):
-            hidden_paths.append(path / name)
-        else:
-            yield from _iterate_files(path / name, hidden_paths, (*ancestors, real_path))

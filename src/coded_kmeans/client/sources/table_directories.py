@@ -5,12 +5,13 @@ An unfinished write has only some of the rows.
 """
 
 import re
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import msgspec
 
 from coded_kmeans.client.sources.formats import DATA_SUFFIXES
+from coded_kmeans.client.sources.manifests import DIRECTORY_MANIFEST_NAME
 from coded_kmeans.errors import InvalidInputError
 
 TABLE_ROOT_MARKERS = {
@@ -43,17 +44,10 @@ class _CommitMarker(msgspec.Struct):
     removed: frozenset[str] = frozenset()
 
 
-def check_enclosing_directories(paths: Iterable[Path], hidden_paths: Iterable[Path] = ()) -> None:
-    """Refuse a partition or a file of such a directory too, because a shell pattern can select all of them.
-
-    `hidden_paths` are the skipped entries of the directories that have passed `check_directory`.
-    """
+def check_enclosing_directories(paths: Iterable[Path]) -> None:
+    """Refuse a partition or a file of such a directory too, because a shell pattern can select all of them."""
     resolved_paths = [path.resolve() for path in paths if path.exists()]
-    paths_by_parent: dict[Path, set[Path]] = {}
-    for path in resolved_paths:
-        for parent in path.parents:
-            paths_by_parent.setdefault(parent, set()).add(path)
-    for directory in paths_by_parent:
+    for directory in dict.fromkeys(parent for path in resolved_paths for parent in path.parents):
         _check_table_root(directory)
     output_directories: dict[Path, None] = {}
     for path in resolved_paths:
@@ -63,12 +57,8 @@ def check_enclosing_directories(paths: Iterable[Path], hidden_paths: Iterable[Pa
             output_directories[path := path.parent] = None
         while "=" in path.name or re.match(r"part(-|\.\d)", path.name):
             output_directories[path := path.parent] = None
-    checked_datasets = {path.parent.resolve() for path in hidden_paths if path.name == "_metadata"}
     for directory in output_directories:
-        _check_write_is_finished(directory, names := [entry.name for entry in directory.glob("*")])
-        is_unchecked = "_metadata" in names and directory not in checked_datasets
-        if is_unchecked and _is_whole_dataset(directory, paths_by_parent[directory]):
-            _check_parquet_dataset(directory)
+        _check_write_is_finished(directory, [entry.name for entry in directory.glob("*")])
 
 
 def check_directory(directory: Path, names: Sequence[str]) -> None:
@@ -78,9 +68,9 @@ def check_directory(directory: Path, names: Sequence[str]) -> None:
         if name := next(filter(re.compile(pattern).fullmatch, names), None):
             raise InvalidInputError(f"{directory} belongs to {description} (it has {name}): {_EXPORT_ADVICE}")
     _check_write_is_finished(directory, names)
-    if "_metadata" in names:
-        _check_parquet_dataset(directory)
-    for path in (directory / name for name in names if re.match(r"_[^_]|[._].*=", name)):
+    for path in (
+        directory / name for name in names if re.match(r"_[^_]|[._].*=", name) and name != DIRECTORY_MANIFEST_NAME
+    ):
         if "=" in path.name and path.is_dir():
             raise InvalidInputError(f"{path} is a partition with a hidden name; rename it, or pass it as a path")
         files = [file for file in path.rglob("*") if file.is_file()] if path.is_dir() else []
@@ -122,23 +112,6 @@ def _check_write_is_finished(directory: Path, names: Sequence[str]) -> None:
                     f"{_EXPORT_ADVICE}"
                 )
     _check_committed_files(directory, name_set, markers)
-
-
-def _check_parquet_dataset(directory: Path) -> None:
-    from coded_kmeans.client.sources.parquet_summaries import check_parquet_summary  # Importing pyarrow is slow.
-
-    check_parquet_summary(directory / "_metadata")
-
-
-def _is_whole_dataset(directory: Path, input_paths: Set[Path]) -> bool:
-    """Return whether the resolved `input_paths` include every part below `directory`, and not just one partition."""
-    parents = {parent for path in input_paths for parent in path.parents if parent.is_relative_to(directory)}
-    entries = (entry for parent in parents for entry in parent.glob("[!._]*"))
-    other_entries = (entry for entry in entries if entry not in parents and entry not in input_paths)
-    for entry in other_entries:
-        if any(entry.glob("[!._]*")) if entry.is_dir() else entry.suffix.lower() in ("", ".parquet"):
-            return False
-    return sum(map(Path.is_dir, directory.glob("[!._]*"))) != 1
 
 
 def _check_committed_files(directory: Path, names: set[str], markers: dict[str, _CommitMarker]) -> None:

@@ -1,7 +1,7 @@
 """Streaming access to rows with named columns: the common part, .parquet files and data frames."""
 
 import os
-from abc import ABC, abstractmethod
+from abc import abstractmethod
 from collections import defaultdict
 from collections.abc import Iterator, Sequence, Set
 from contextlib import contextmanager
@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from coded_kmeans.client.sources.chunking import rechunk_rows
 from coded_kmeans.client.sources.frames import FRAME_NAME, convert_frame
-from coded_kmeans.client.sources.row_source import DamagedFileError
+from coded_kmeans.client.sources.row_source import BuiltInSource, DamagedFileError
 from coded_kmeans.client.sources.wide_integers import find_wide_integers, format_wide_integers
 from coded_kmeans.client.thread_pool import ThreadPool
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
@@ -33,10 +33,9 @@ UNUSED_SCHEMA_KEY = b"ARROW:unused"
 RowBlock: TypeAlias = tuple[NDArray[np.float64], pa.Array | None]
 
 
-class TableSource(ABC):
+class TableSource(BuiltInSource):
     """Yields the columns `feature_names` as float64. Without names, it yields all data columns in their order."""
 
-    name: str
     column_names: list[str]
     """The feature columns."""
     has_vector_column = False
@@ -57,7 +56,12 @@ class TableSource(ABC):
         id_names = [] if id_column is None else self._match_names([id_column])
         if id_names and id_names[0] in self.column_names:
             raise InvalidInputError(f"{self.name}: id column {id_column!r} is a feature column of the job")
-        yield from self._read_blocks(id_names, is_parallel)
+        row_count = 0
+        for rows, ids in self._read_blocks(id_names, is_parallel):
+            yield rows, ids
+            row_count += len(rows)
+        if self.on_end:
+            self.on_end(row_count)
 
     def get_id_type(self, id_column: str) -> pa.DataType:
         """Return the type of the ids that `read_blocks` yields. Those of a table without a schema are text."""
@@ -133,7 +137,7 @@ class TypedTableSource(TableSource):
     def _select_columns(self, schema: pa.Schema, row_count: int, feature_names: Sequence[str]) -> None:
         """Set and validate `column_names`. A stored pandas index is not a data column."""
         index_names = (schema.pandas_metadata or {}).get("index_columns", [])
-        self._schema, self._available_names = schema, schema.names
+        self._schema, self._available_names, self.row_count = schema, schema.names, row_count
         vector_names = [field.name for field in schema if _is_list(field.type) and _is_numeric(field.type.value_type)]
         has_named_feature = not set(map(str.casefold, feature_names)).isdisjoint(map(str.casefold, schema.names))
         self.has_vector_column = len(vector_names) == 1 and not has_named_feature

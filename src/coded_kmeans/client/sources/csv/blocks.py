@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.csv
 
 from coded_kmeans.client.sources.csv.context import CsvContext
@@ -40,6 +41,8 @@ class ParsedBlock(NamedTuple):
     texts: Texts
     final_empty_row_count: int
     """How many of the last rows have only empty fields. Only a file of centers keeps such rows."""
+    filled_text_indexes: set[int]
+    """The columns other than features that no row leaves empty."""
 
 
 def _create_name_pattern(name: str) -> str:
@@ -62,8 +65,8 @@ class BlockParser:
         self._nullable_indexes, self._context = nullable_indexes, context
         self._upload_format, self.splitter = upload_format, splitter
         self.feature_indexes = list(map(header.names.index, feature_names))
-        self._text_indexes = sorted(set(range(len(header.names))).difference(self.feature_indexes))
-        self.text_names = [header.names[index].casefold() or str(index) for index in self._text_indexes]
+        self.text_indexes = sorted(set(range(len(header.names))).difference(self.feature_indexes))
+        self.text_names = [header.names[index].casefold() or str(index) for index in self.text_indexes]
 
     def parse_block(self, block: Block | RecordError, id_indexes: list[int]) -> tuple[ParsedBlock | None, bool]:
         """Return the block's rows, if it has any, and whether records of only empty fields follow them."""
@@ -85,12 +88,13 @@ class BlockParser:
             if b'\\"' in block.data:
                 error.description += '; if the file escapes quotes as \\", its quoting is ambiguous: write them as ""'
             raise
-        if block.may_have_multiline_fields:
+        if block.may_have_multiline_fields and not self._context.has_record_count:
             self._check_enclosed_records(table)
-        texts = describe_texts(table, [] if self._context.allow_totals else self._text_indexes)
+        texts = describe_texts(table, [] if self._context.allow_totals else self.text_indexes)
         may_have_empty_rows = not self._context.has_options and table.num_columns > 1
         is_empty = self._find_blank_records(table) if may_have_empty_rows else np.zeros(0, bool)
-        return ParsedBlock(batch, fields, texts, int(is_empty[::-1].cumprod().sum())), has_empty_records
+        filled_indexes = {index for index in self.text_indexes if pc.min(pc.binary_length(table[index])).as_py()}
+        return ParsedBlock(batch, fields, texts, int(is_empty[::-1].cumprod().sum()), filled_indexes), has_empty_records
 
     def _read_table(self, data: bytes, types: dict[int, pa.DataType], decimal_point: str = ".") -> pa.Table:
         """Columns without an entry in `types` are binary."""
@@ -142,7 +146,7 @@ class BlockParser:
 
     def _check_repeated_header(self, data: bytes) -> None:
         """Refuse a repeated header whose feature names are valid values, such as 0 and 1. Others fail to convert."""
-        may_be_record = not self._text_indexes
+        may_be_record = not self.text_indexes
         if not all(re.fullmatch(VALUE_PATTERN, name) for name in self._feature_names) or (
             may_be_record and (self._context.allow_totals or not self._context.has_options)
         ):
@@ -169,9 +173,9 @@ class BlockParser:
             return table
         if self._context.has_options:
             may_be_row = len(self._nullable_indexes) == len(self.feature_indexes)
-        elif self._text_indexes and is_empty[-1]:  # A withheld center would have its index.
-            may_be_row = not has_key_column(describe_texts(table, self._text_indexes[:1]).shapes[~is_empty])
-            may_be_row |= self._text_indexes[0] > 0
+        elif self.text_indexes and is_empty[-1]:  # A withheld center would have its index.
+            may_be_row = not has_key_column(describe_texts(table, self.text_indexes[:1]).shapes[~is_empty])
+            may_be_row |= self.text_indexes[0] > 0
         else:
             return table
         row_count = int(is_empty.argmax())
@@ -182,7 +186,7 @@ class BlockParser:
     def _find_blank_records(self, table: pa.Table) -> Mask:
         """Return which rows have only nulls and whitespace."""
         is_blank = np.ones(table.num_rows, bool)
-        for column in map(table.column, self._text_indexes + self.feature_indexes):
+        for column in map(table.column, self.text_indexes + self.feature_indexes):
             is_text = column.type in (pa.binary(), pa.string())
             is_blank &= match_fields(column, r"^[ \t]*$") if is_text else np.asarray(column.is_null())
             if not is_blank.any():
@@ -213,14 +217,14 @@ class BlockParser:
                 TRUE_VALUES + FALSE_VALUES + ([*NULL_MARKERS, "NaN", '"'] if position in self._nullable_indexes else [])
             )
             fields[index] = rf"[ \t]*(?i:{'|'.join([number, *map(re.escape, words)])})[ \t]*"
-        for index in self._text_indexes:
+        for index in self.text_indexes:
             if match_fields(table[index], r"[\r\n]").any():
                 rest, start = delimiter.join(["", *fields[index + 1 :]]), delimiter.join([*fields[:index], ""])
                 pattern = rf"{rest}[\r\n][\s{delimiter}]*{start}|[\r\n]{delimiter.join(fields)}[\r\n]"
                 for row_index in np.flatnonzero(match_fields(table[index], pattern)).tolist():
                     raise RecordError(
                         f"has ambiguous quoting: the quotes in column {names[index]!r} enclose lines that are valid "
-                        "records; escape the stray quotes, or remove that column or use Parquet if it is one text",
+                        "records; escape the stray quotes, or pass --record-count (record_count=) if it is one text",
                         row_index,
                     )
 

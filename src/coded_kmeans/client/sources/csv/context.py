@@ -2,11 +2,16 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from typing import Literal, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 UNBOUNDED = (-np.inf, np.inf)
+
+DecimalSeparator: TypeAlias = Literal["point", "comma"]
+Quoting: TypeAlias = Literal["doubled", "backslash", "none"]
+"""How a quoted field escapes a quote. With `none`, no field is quoted."""
 
 
 @dataclass
@@ -23,8 +28,12 @@ class CsvContext:
     """By source name, the column names of the files that have only a header."""
     source_names: list[str] = field(default_factory=list)
     """The files that have been opened, in row order."""
-    has_later_source: bool = False
-    """Whether a file of another format follows all of `source_names`."""
+    last_source_name: str | None = None
+    """That of the upload's last file with rows, which may have another format or context."""
+    delimiter: str | None = None
+    quoting: Quoting | None = None
+    has_record_count: bool = False
+    """If set, a line that is wrongly read or skipped fails the comparison with that count."""
 
     @property
     def format_advice(self) -> str:

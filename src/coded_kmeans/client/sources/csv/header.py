@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence, Set
 from contextlib import suppress
 from typing import NamedTuple
 
+from coded_kmeans.client.sources.csv.context import CsvContext
 from coded_kmeans.client.sources.csv.records import ZERO_RANGE_CAUSE, ZERO_SECTOR, RecordError
 from coded_kmeans.client.sources.csv.values import WORD_VALUES
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
@@ -29,15 +30,16 @@ class Header(NamedTuple):
     """The fields of the lines before the header, including blank lines."""
 
 
-def parse_header(source_name: str, head: bytes, feature_names: Sequence[str]) -> Header:
+def parse_header(source_name: str, head: bytes, feature_names: Sequence[str], context: CsvContext) -> Header:
     """The header is the first line that has all `feature_names`, or else the first line that is not blank.
 
-    The delimiter is that of an Excel `sep=` line, or the one that splits the header. If several do, `feature_names`
-    must single one out. A space is a delimiter only if no other delimiter yields the `feature_names`.
+    The delimiter is that of `context` or of an Excel `sep=` line, or the one that splits the header. If several do,
+    `feature_names` must single one out. A space is a delimiter only if no other delimiter yields the `feature_names`.
     """
     offset, delimiters = len(BOM_UTF8) if head.startswith(BOM_UTF8) else 0, DELIMITERS
     if match := re.compile(rb'"?sep=([,;\t| ])"?(\r\n|\r|\n)', re.IGNORECASE).match(head, offset):
         offset, delimiters = match.end(), match[1].decode()
+    delimiters = context.delimiter or delimiters
     lines = head[offset:].splitlines(keepends=True)
     if len(head) < HEAD_BYTES and not head[offset:].strip():
         raise EmptySourceError(f"{source_name}: the file is empty; the first line must be a header")
@@ -52,7 +54,9 @@ def parse_header(source_name: str, head: bytes, feature_names: Sequence[str]) ->
         return [header for header in headers if len(header.names) > 1] or headers[:1]
 
     candidates = (
-        find_headers(delimiters, folded_names) or find_headers(" ", folded_names) or find_headers(delimiters, set())
+        find_headers(delimiters, folded_names)
+        or find_headers(context.delimiter or " ", folded_names)
+        or find_headers(delimiters, set())
     )
     if len(candidates) > 1:
         found = [header.delimiter for header in candidates]

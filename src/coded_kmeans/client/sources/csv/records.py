@@ -13,6 +13,8 @@ from typing import BinaryIO, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from coded_kmeans.client.sources.csv.context import Quoting
+
 BLOCK_BYTES = 1 << 21
 MAXIMUM_RECORD_BYTES = 1 << 22
 ZERO_SECTOR = bytes(512)
@@ -21,8 +23,10 @@ ZERO_RANGE_CAUSE = "has a range of NUL bytes, so the file is damaged or incomple
 # Repeated groups are atomic, not possessive: Python 3.11.2 keeps the text of a failed last repetition of the latter.
 _DOUBLED_CONTENT = rb'[^"]*+(?>(?:""[^"]*+)*)'
 _BACKSLASH_CONTENT = rb'[^"\\]*+(?>(?:\\[\s\S][^"\\]*+)*)'
-_ESCAPED_TSV_FIELD = re.compile(rb'"(?<![^\t\r\n]")[^"\t\r\n]*+(?>(?:""[^"\t\r\n]*+)+)"(?![^\t\r\n])')
-_QUOTED_TSV_FIELD = re.compile(rb'"(?<![^\t\r\n]")[^"\t\r\n]*+"(?![^\t\r\n])')
+_QUOTED_TSV_FIELD = re.compile(
+    rb'"(?<![^\t\r\n]")(?:(?>(?:[^"\t\r\n]+|"")*)"|(?>(?:[^"\\\t\r\n]+|\\.)*)") *(?![^\t\r\n])'
+)
+"""A field that is valid with either kind of escaping, and also as an unquoted text."""
 
 BitMask = NDArray[np.uint64]
 """Bit i % 64 of word i // 64 describes byte i."""
@@ -52,10 +56,10 @@ class Block(NamedTuple):
 class RecordSplitter:
     """Accepts quotes that are escaped by doubling (RFC 4180) or by a backslash (Spark).
 
-    `is_unquoted` is called if a field starts with a quote, and returns whether the file's quotes are ordinary text.
+    `get_quoting` is called if a field starts with a quote. If it returns None, each record may use either kind.
     """
 
-    def __init__(self, delimiter: str, is_unquoted: Callable[[], bool] = lambda: False) -> None:
+    def __init__(self, delimiter: str, get_quoting: Callable[[], Quoting | None] = lambda: None) -> None:
         separators = re.escape(delimiter.encode()) + rb"\r\n"
         start, end = rb"(?<![^%b])" % separators, rb" *(?=[%b])" % separators
         doubled_field = rb'%b"%b"%b' % (start, _DOUBLED_CONTENT, end)
@@ -67,7 +71,7 @@ class RecordSplitter:
         self._doubled_records = re.compile(records % (doubled_field + b"|" + literal_quote))
         self._strict_records = re.compile(records % doubled_field)
         self._field_with_leading_quote = re.compile(rb'"(?<![^%b]")[^%b]*' % (separators, separators))
-        self._is_unquoted = is_unquoted
+        self._get_quoting = get_quoting
         self._backslash_records = re.compile(records % backslash_field)
         blank = rb"[ \t%b]" % re.escape(delimiter.encode())
         self._blank_record = re.compile(
@@ -104,7 +108,8 @@ class RecordSplitter:
             is_truncated = is_last_line and any(pattern.fullmatch(pending + b'"\n') for pattern in patterns)
             yield (TruncatedRecordError if is_truncated else RecordError)(
                 "has malformed quoting: an unclosed quote, text after a closing quote, or a mix of doubled and "
-                'backslash-escaped quotes; write a quote inside a quoted field as ""'
+                'backslash-escaped quotes; write a quote inside a quoted field as "", or pass --quoting none '
+                "(quoting of CsvFiles or of the manifest) if the file's quotes are ordinary text"
                 if b'"' in pending
                 else f"is longer than {MAXIMUM_RECORD_BYTES} bytes"
             )
@@ -123,9 +128,12 @@ class RecordSplitter:
         if b'"' not in lines:
             return Block(lines, False), len(lines)
         if self._field_with_leading_quote.search(lines):
-            if self._is_unquoted():
+            if (quoting := self._get_quoting()) == "none":
                 return Block(self._field_with_leading_quote.sub(_quote_field, lines), False), len(lines)
-            if b'\\"' in lines:
+            if quoting == "backslash":
+                end = _find_end(self._backslash_records, lines)
+                return Block(_double_escaped_quotes(lines[:end]), True), end
+            if not quoting and b'\\"' in lines:
                 return self._match_escaped_records(lines, final_offset)
         block = self._match_common_records(lines) or Block(lines[: _find_end(self._doubled_records, lines)], True)
         return block, len(block.data)
@@ -177,19 +185,19 @@ class RecordSplitter:
 
 
 def is_unquoted_tsv(open_file: Callable[[], AbstractContextManager[BinaryIO]]) -> bool:
-    """Return whether the file has a malformed quote that truncation does not explain, and no evidence of quoting."""
+    """Return whether the file has a malformed quote that truncation does not explain, and no quoted field.
+
+    A file with both has two readings, in which that field differs.
+    """
     with open_file() as file:
         error = next((each for each in RecordSplitter("\t").read_blocks(file) if isinstance(each, RecordError)), None)
     if error is None or isinstance(error, TruncatedRecordError):
         return False
-    line_count = quoted_field_count = 0
     with open_file() as file:
         while data := file.read(BLOCK_BYTES) + file.readline(MAXIMUM_RECORD_BYTES):
-            if _ESCAPED_TSV_FIELD.search(data):
+            if _QUOTED_TSV_FIELD.search(data):
                 return False
-            line_count += len(data.splitlines())
-            quoted_field_count += len(_QUOTED_TSV_FIELD.findall(data))
-    return 2 * quoted_field_count <= line_count
+    return True
 
 
 def _find_bytes(values: NDArray[np.uint8], targets: bytes) -> BitMask:

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from coded_kmeans.client.sources.csv.blocks import EMPTY_RECORD_CAUSE, BlockParser, ParsedBlock
 from coded_kmeans.client.sources.csv.bzip2 import Bzip2Reader
-from coded_kmeans.client.sources.csv.context import CsvContext
+from coded_kmeans.client.sources.csv.context import CsvContext, Quoting
 from coded_kmeans.client.sources.csv.header import HEAD_BYTES, check_header_levels, check_title_lines, parse_header
 from coded_kmeans.client.sources.csv.records import RecordError, RecordSplitter, is_unquoted_tsv
 from coded_kmeans.client.sources.csv.summaries.check import create_summary_check
@@ -69,13 +69,13 @@ class CsvSource(TableSource):
         self._has_reported_empty_records = False
         with self._open_file() as file:
             head = file.read(HEAD_BYTES)
-        self._header = header = parse_header(self.name, head, feature_names)
+        self._header = header = parse_header(self.name, head, feature_names, context)
         self._header_bytes, body = head[: header.data_offset], head[header.data_offset :]
         self._available_names = list(filter(None, header.names))
         self.column_names = self._match_names(
             feature_names or self._available_names, " from the first line, the header"
         )
-        splitter = RecordSplitter(header.delimiter, lambda: self._is_unquoted)
+        splitter = RecordSplitter(header.delimiter, lambda: self._quoting)
         self._parser = BlockParser(header, self.column_names, nullable_indexes, context, group.upload_format, splitter)
         check_title_lines(self.name, header, self._parser.feature_indexes, nullable_indexes)
         # With one column, a blank line is a missing value.
@@ -86,11 +86,11 @@ class CsvSource(TableSource):
         context.source_names.append(self.name)
 
     @cached_property
-    def _is_unquoted(self) -> bool:
+    def _quoting(self) -> Quoting | None:
         """Databases write tab-separated text without quoting. That is decided for the whole file."""
-        if self._header.delimiter != "\t" or b'"' in self._header_bytes:
-            return False
-        return is_unquoted_tsv(self._open_file)
+        if self._group.context.quoting or self._header.delimiter != "\t" or b'"' in self._header_bytes:
+            return self._group.context.quoting
+        return "none" if is_unquoted_tsv(self._open_file) else None
 
     @contextmanager
     def _open_file(self) -> Iterator[BinaryIO]:
@@ -118,8 +118,8 @@ class CsvSource(TableSource):
             )
 
     def _convert_blocks(self, id_names: list[str]) -> Generator[tuple[RowBlock, Texts]]:
-        header, context, upload_format = self._header, self._group.context, self._group.upload_format
-        row_count, has_empty_records = 0, False
+        header, upload_format = self._header, self._group.upload_format
+        row_count, has_empty_records, filled_indexes = 0, False, set(self._parser.text_indexes)
         try:
             for block, ends_in_empty_records in self._parse_blocks(list(map(header.names.index, id_names))):
                 if block and has_empty_records:
@@ -127,7 +127,8 @@ class CsvSource(TableSource):
                 has_empty_records |= ends_in_empty_records
                 if not block:
                     continue
-                batch, fields, texts, empty_row_count = block
+                batch, fields, texts, empty_row_count, block_filled_indexes = block
+                filled_indexes &= block_filled_indexes
                 if empty_row_count < len(batch):
                     self.minimum_row_count = row_count + len(batch) - empty_row_count
                 rows = self._convert_batch(batch, row_count)
@@ -136,23 +137,31 @@ class CsvSource(TableSource):
                 upload_format.add_block(self.name, row_count, rows, fields, self.column_names, header.delimiter)
                 yield (rows, batch.columns[-1] if id_names else None), texts
                 row_count += len(rows)
-            if has_empty_records and (self.name != context.source_names[-1] or context.has_later_source):
-                raise RecordError(EMPTY_RECORD_CAUSE)
-            if has_empty_records and not row_count and len(context.source_names) == 1:
-                raise EmptySourceError(f"{self.name}: {EMPTY_TABLE_CAUSE}")
-            if has_empty_records and not self._has_reported_empty_records:
-                self._has_reported_empty_records = True
-                logger.warning(
-                    "%s: the records from row %d (0-based index) on have only empty fields, and are skipped as blank "
-                    "lines; if they are rows of nulls, write NaN in their features",
-                    self.name,
-                    row_count,
-                )
+            if has_empty_records:
+                self._check_final_empty_records(row_count, has_id_column=bool(filled_indexes))
             upload_format.finish_file(self.name)
         except RecordError as error:
             if not self._has_feature_names and (row_count + error.row_index == 0 or len(self.column_names) == 1):
                 error.description += "; text columns, title lines and spaces as delimiters need the job's feature_names"
             raise InvalidInputError(error.format_message(self.name, row_count)) from None
+
+    def _check_final_empty_records(self, row_count: int, has_id_column: bool) -> None:
+        """Skip them only if they cannot be rows: by the record count, or because every row has an id."""
+        context = self._group.context
+        if context.has_record_count:
+            return
+        if not has_id_column or context.last_source_name not in (None, self.name):
+            raise RecordError(f"{EMPTY_RECORD_CAUSE}; with --record-count (record_count=), a final one is skipped")
+        if not row_count and len(context.source_names) == 1:
+            raise EmptySourceError(f"{self.name}: {EMPTY_TABLE_CAUSE}")
+        if not self._has_reported_empty_records:
+            self._has_reported_empty_records = True
+            logger.warning(
+                "%s: the records from row %d (0-based index) on have only empty fields, and are skipped as blank "
+                "lines; if they are rows of nulls, write NaN in their features",
+                self.name,
+                row_count,
+            )
 
     def _read_rows_again(self) -> Iterator[NDArray[np.float64]]:
         row_count = 0

@@ -70,7 +70,10 @@ _LABEL_CAUSE = "has the label of a line of totals and also its values or its mis
 _SHAPE_CAUSE = "has a count, a sum or a mean of other rows and a text unlike theirs, like a trailer or a line of totals"
 _CAPTION_CAUSE = "has a word in place of an id or a date and no other text, like a line of totals"
 _NULL_CAUSE = "has no feature values and a text unlike that of the records, like a footer or a line of a header"
-_ADVICE = "delete such lines, or pass --allow-totals (allow_totals of CsvFiles) if they are records"
+_ADVICE = (
+    "delete such lines; if they are records, pass the source query's --record-count (record_count=), or --allow-totals "
+    "(allow_totals of CsvFiles)"
+)
 _CENTERS_ADVICE = "delete such lines, or use a .npy or .parquet file if they are withheld centers"
 
 
