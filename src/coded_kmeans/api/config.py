@@ -177,12 +177,23 @@ ConfigType = TypeVar("ConfigType", bound=Config)
 
 
 def load_config(path: Path, config_type: type[ConfigType]) -> ConfigType:
+    config = parse_config(path, config_type)
+    validate_config(path, config)
+    return config
+
+
+def parse_config(path: Path, config_type: type[ConfigType]) -> ConfigType:
     def resolve_path(_: type, value: Any) -> Path:
         return path.absolute().parent / str(value)
 
     try:
-        config = msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=config_type, dec_hook=resolve_path)
-        config.validate()
-    except (OSError, UnicodeDecodeError, msgspec.DecodeError, InvalidInputError) as error:
+        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=config_type, dec_hook=resolve_path)
+    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"{path}: {error}") from error
-    return config
+
+
+def validate_config(path: Path, config: Config) -> None:
+    try:
+        config.validate()
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{path}: {error}") from error

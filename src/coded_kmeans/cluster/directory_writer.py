@@ -3,7 +3,7 @@
 cluster.toml, ca.crt, ca.key         public parameters and the cluster's CA
 etcd-ca.crt, etcd-ca.key             etcd's separate CA
 profiles/NAME.{toml,crt,key}         the administrator and each holder
-{workers,coordinators,metadata}/I/   config.toml, identity.{crt,key}, process.{log,pid}, data/
+{workers,coordinators,metadata}/I/   config.{toml,stored}, identity.{crt,key}, process.{log,pid}, data/
 metadata/sqlite/                     without etcd: the data directory that all coordinators share
 
 With an inventory, cluster.toml and the process directories are in one bundle per host, hosts/ADDRESS/, and
@@ -26,12 +26,14 @@ from coded_kmeans.api.config import (
     Profile,
     WorkerConfig,
 )
+from coded_kmeans.api.configuration import Configuration
 from coded_kmeans.cluster.addresses import list_certificate_hosts
 from coded_kmeans.cluster.certificates import CertificateAuthority
 from coded_kmeans.cluster.etcd import MemberConfig
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.net.interface import Identity
+from coded_kmeans.service.configuration_file import STORED_SUFFIX, write_configuration_file
 
 _ROOT = Path("../..")
 """The cluster directory or bundle, relative to a process directory."""
@@ -130,6 +132,11 @@ def write_cluster(
             )
         config = CoordinatorConfig(**fields, retention_seconds=retention_seconds)
         _write_config(process_directory / "config.toml", config)
+
+    for kind, endpoints in (("workers", layout.workers), ("coordinators", layout.coordinators)):
+        for index, endpoint in enumerate(endpoints):
+            path = endpoint.root / kind / str(index) / f"config{STORED_SUFFIX}"
+            write_configuration_file(path, index, Configuration.create(cluster))
 
     # Written last: a directory with a cluster.toml is complete.
     public_directory = directory / "profiles" / layout.public_directory

@@ -6,11 +6,14 @@ from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, cast
 
-from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, load_config
+from coded_kmeans.api.config import CoordinatorConfig, load_config
 from coded_kmeans.coordinator.service import Coordinator
 from coded_kmeans.metadata.factory import open_store
 from coded_kmeans.metadata.interface import MetadataStore
+from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.tls import TlsNetwork
+from coded_kmeans.service.configuration_file import load_cluster
+from coded_kmeans.service.configuration_guard import ConfigurationGuard
 from coded_kmeans.service.process import run_service, start_monitoring
 from coded_kmeans.storage.mounts import check_mount_point
 
@@ -50,8 +53,10 @@ async def _monitor_etcd_members(store: "EtcdStore", coordinator: Coordinator) ->
 
 def run_coordinator(config_path: Path) -> None:
     config = load_config(config_path, CoordinatorConfig)
-    cluster = load_config(config.cluster, ClusterConfig)
-    network = TlsNetwork(config.ca_certificate, config.certificate, config.private_key)
+    cluster, files = load_cluster(config_path, config)
+    identity = Identity("coordinator", str(config.index))
+    guard = ConfigurationGuard(identity, files.configuration, files.source, files.is_stored, files.write_missing_files)
+    network = TlsNetwork(config.ca_certificate, config.certificate, config.private_key, greeting_handler=guard)
 
     async def serve() -> None:
         async with open_configured_store(config, config_path, should_save_mount_point=True) as store:
@@ -60,6 +65,6 @@ def run_coordinator(config_path: Path) -> None:
                 if config.etcd_endpoints and config.monitoring_address:
                     task = asyncio.create_task(_monitor_etcd_members(cast("EtcdStore", store), coordinator))
                     stack.callback(task.cancel)
-                await coordinator.serve(config.listen_address)
+                await guard.run_service(coordinator.serve(config.listen_address))
 
     run_service(f"coordinator {config.index}", serve)

@@ -2,14 +2,17 @@
 
 After the TLS handshake the client sends its preamble and the server answers with its own. In TLS 1.3 the
 client finishes before the server has verified it, so that answer is also the proof of acceptance.
+
+A worker or coordinator that accepts another one appends a greeting to its answer, and the client replies with its own.
 """
 
 import asyncio
 import contextlib
+import functools
 import socket
 import struct
 from collections.abc import Callable
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 from coded_kmeans.errors import PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.net._transport import AlertError, CertificateError, Context, Stream
@@ -22,11 +25,22 @@ PREAMBLE = struct.Struct("<4sI")
 PREAMBLE_MAGIC = b"CKMS"
 REVOKED_MAGIC = b"CKMR"
 """Replaces PREAMBLE_MAGIC if the peer's certificate is revoked."""
+GREETING_MAGIC = b"CKMG"
+"""Replaces PREAMBLE_MAGIC if a greeting follows. Only a client of the same protocol version gets it."""
+GREETING_LENGTH = struct.Struct("<H")
+GREETING_ROLES = "worker", "coordinator"
 HANDSHAKE_TIMEOUT_SECONDS = 120.0
 """The limit for each wait on the peer. It allows for thousands of concurrent handshakes on one machine."""
 _RECEIVE_BYTES = 4096
 
 T = TypeVar("T")
+
+
+class GreetingHandler(Protocol):
+    def create_greeting(self) -> bytes: ...
+
+    def check_greeting(self, peer: Identity, data: bytes) -> None:
+        """Raise RefusedError to refuse the connection."""
 
 
 class _Session(NamedTuple):
@@ -41,6 +55,7 @@ async def establish_connection(
     address: str,
     expected_peer: Identity | None,
     certificates: PeerCertificates,
+    greeting_handler: GreetingHandler | None,
 ) -> TlsConnection:
     """Run the handshake with `address`, as the server if `expected_peer` is None. Close `tcp_socket` on failure."""
     stream = Stream(context, expected_peer is None)
@@ -58,9 +73,15 @@ async def establish_connection(
                     f"expected {expected_peer.role} {expected_peer.name!r}"
                 )
             description = f"{peer.role} {peer.name!r} at {address}"
-            await _exchange_preambles(session, description, certificates.is_revoked(certificate))
+            handler = greeting_handler if peer.role in GREETING_ROLES else None
+            greeting = handler.create_greeting() if handler else b""
+            peer_greeting = await _exchange_preambles(
+                session, description, certificates.is_revoked(certificate), greeting
+            )
             if certificates.is_revoked(certificate):  # A revocation may also arrive during the exchange.
                 raise PermissionDeniedError(f"the certificate of {description} is revoked")
+            if handler and peer_greeting:
+                handler.check_greeting(peer, peer_greeting)
         except OSError as error:
             # Deliver the TLS alert, so that the peer can report the cause.
             with contextlib.suppress(OSError):
@@ -85,28 +106,49 @@ def _translate_error(error: OSError, address: str) -> Exception:
     return UnavailableError(f"TLS handshake with {address} failed: {error}")
 
 
-async def _exchange_preambles(session: _Session, address: str, is_peer_revoked: bool) -> None:
+async def _exchange_preambles(session: _Session, address: str, is_peer_revoked: bool, greeting: bytes) -> bytes:
+    """Return the peer's greeting. It is empty if the server has none, or if the peer has none."""
     own_preamble = PREAMBLE.pack(REVOKED_MAGIC if is_peer_revoked else PREAMBLE_MAGIC, PROTOCOL_VERSION)
     if not session.is_server:
         session.stream.write_plaintext(own_preamble)
         if is_peer_revoked:  # The server closes the connection without an answer.
             await _flush_output(session)
-            return
+            return b""
     peer_preamble = await _run_operation(session, lambda: session.stream.read_plaintext(PREAMBLE.size))
     if peer_preamble.startswith(REVOKED_MAGIC):
         raise PermissionDeniedError(f"{address} refused the connection: this process's certificate is revoked")
-    if len(peer_preamble) != PREAMBLE.size or not peer_preamble.startswith(PREAMBLE_MAGIC):
+    if len(peer_preamble) != PREAMBLE.size or not peer_preamble.startswith((PREAMBLE_MAGIC, GREETING_MAGIC)):
         raise RefusedError(f"{address} does not use the coded-kmeans protocol")
+    peer_magic, peer_version = PREAMBLE.unpack(peer_preamble)
+    if session.is_server and greeting and not is_peer_revoked and peer_version == PROTOCOL_VERSION:
+        return await _exchange_greetings(session, PREAMBLE.pack(GREETING_MAGIC, PROTOCOL_VERSION), greeting)
     if session.is_server:
         session.stream.write_plaintext(own_preamble)
         await _flush_output(session)
-    _, peer_version = PREAMBLE.unpack(peer_preamble)
     if peer_version != PROTOCOL_VERSION:
         raise RefusedError(
             f"{address} uses protocol version {peer_version}, "
             f"but this process uses protocol version {PROTOCOL_VERSION}; "
             "install the same release of coded-kmeans on both"
         )
+    has_greeting = not session.is_server and peer_magic == GREETING_MAGIC
+    return await _exchange_greetings(session, b"", greeting) if has_greeting else b""
+
+
+async def _exchange_greetings(session: _Session, preamble: bytes, greeting: bytes) -> bytes:
+    """Both sides send before they check, so that each can report a difference."""
+    session.stream.write_plaintext(preamble + GREETING_LENGTH.pack(len(greeting)) + greeting)
+    await _flush_output(session)
+    [byte_count] = GREETING_LENGTH.unpack(await _read_exactly(session, GREETING_LENGTH.size))
+    return await _read_exactly(session, byte_count)
+
+
+async def _read_exactly(session: _Session, byte_count: int) -> bytes:
+    data = b""
+    while len(data) < byte_count:
+        read = functools.partial(session.stream.read_plaintext, min(byte_count - len(data), _RECEIVE_BYTES))
+        data += await _run_operation(session, read)
+    return data
 
 
 async def _run_operation(session: _Session, operation: Callable[[], T | None]) -> T:

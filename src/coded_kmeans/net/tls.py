@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any, cast
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, UnavailableError
 from coded_kmeans.net._transport import Context
 from coded_kmeans.net.connection import TlsConnection, send_hop
-from coded_kmeans.net.handshake import establish_connection
+from coded_kmeans.net.handshake import GreetingHandler, establish_connection
 from coded_kmeans.net.interface import Buffer, Connection, Identity, Listener
 from coded_kmeans.net.peer_certificates import PeerCertificates
 from coded_kmeans.net.resolver import resolve_host
@@ -92,8 +92,9 @@ class TlsNetwork:
         certificate: Path,
         private_key: Path,
         select_proxy: Callable[[str, int], "Proxy | None"] = lambda _host, _port: None,
+        greeting_handler: GreetingHandler | None = None,
     ) -> None:
-        self._select_proxy = select_proxy
+        self._select_proxy, self._greeting_handler = select_proxy, greeting_handler
         try:
             with _translate_load_error(ca_certificate, certificate, private_key):
                 self._context = Context(os.fsencode(ca_certificate), os.fsencode(certificate), os.fsencode(private_key))
@@ -107,7 +108,7 @@ class TlsNetwork:
             server_socket = socket.create_server(socket_address, family=family, backlog=LISTEN_BACKLOG)
         except OSError as error:
             raise CodedKMeansError(f"cannot listen on {address}: {error}") from error
-        return _TlsListener(server_socket, self._context, self.peer_certificates, on_connection)
+        return _TlsListener(server_socket, self._context, self.peer_certificates, self._greeting_handler, on_connection)
 
     async def connect(self, address: str, expected_peer: Identity) -> Connection:
         proxy = self._select_proxy(*parse_address(address))
@@ -119,7 +120,9 @@ class TlsNetwork:
             raise UnavailableError(
                 f"cannot connect to {expected_peer.role} {expected_peer.name} at {route}: {reason}"
             ) from error
-        return await establish_connection(tcp_socket, self._context, route, expected_peer, self.peer_certificates)
+        return await establish_connection(
+            tcp_socket, self._context, route, expected_peer, self.peer_certificates, self._greeting_handler
+        )
 
     def send_hop(
         self, header: bytes, messages: Sequence[tuple[Connection, Buffer]], key: bytes | None, priority: int
@@ -133,11 +136,13 @@ class _TlsListener:
         server_socket: socket.socket,
         context: Context,
         certificates: PeerCertificates,
+        greeting_handler: GreetingHandler | None,
         on_connection: Callable[[Connection], None],
     ) -> None:
         self._socket = server_socket
         self._context = context
         self._certificates = certificates
+        self._greeting_handler = greeting_handler
         self._on_connection = on_connection
         self._loop = asyncio.get_running_loop()
         self._handshakes: set[asyncio.Task[None]] = set()
@@ -177,7 +182,9 @@ class _TlsListener:
 
     async def _accept_connection(self, tcp_socket: socket.socket, address: str) -> None:
         try:
-            connection = await establish_connection(tcp_socket, self._context, address, None, self._certificates)
+            connection = await establish_connection(
+                tcp_socket, self._context, address, None, self._certificates, self._greeting_handler
+            )
         except CodedKMeansError as error:
             logger.log(logging.DEBUG if isinstance(error, UnavailableError) else logging.WARNING, "%s", error)
             return

@@ -3,6 +3,10 @@
 import sys
 from pathlib import Path
 
+from coded_kmeans.api.configuration import ConfigurationError
 from coded_kmeans.worker.main import run_worker
 
-run_worker(Path(sys.argv[1]))
+try:
+    run_worker(Path(sys.argv[1]))
+except ConfigurationError as error:
+    sys.exit(f"error: {error}")

@@ -3,11 +3,15 @@
 import asyncio
 from pathlib import Path
 
-from coded_kmeans.api.config import ClusterConfig, WorkerConfig, load_config
+from coded_kmeans.api.config import WorkerConfig, load_config
+from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.tls import TlsNetwork
+from coded_kmeans.service.configuration_file import load_cluster
+from coded_kmeans.service.configuration_guard import ConfigurationGuard
 from coded_kmeans.service.process import run_service, start_monitoring
 from coded_kmeans.storage.mounts import check_mount_point
 from coded_kmeans.storage.objects import ObjectStore
+from coded_kmeans.worker.earlier_records import collect_evidence
 from coded_kmeans.worker.heap import manage_heap
 from coded_kmeans.worker.service import Worker
 from coded_kmeans.worker.shares import get_reserve_fraction
@@ -15,7 +19,7 @@ from coded_kmeans.worker.shares import get_reserve_fraction
 
 def run_worker(config_path: Path) -> None:
     config = load_config(config_path, WorkerConfig)
-    cluster = load_config(config.cluster, ClusterConfig)
+    cluster, files = load_cluster(config_path, config)
     mount_state_path = config_path.with_name(f"worker-{config.index}.mount-point")
     owner = f"worker {config.index} of cluster {cluster.cluster_id}"
     objects = ObjectStore(
@@ -24,7 +28,19 @@ def run_worker(config_path: Path) -> None:
         get_reserve_fraction,
         lambda: check_mount_point(config.data_directory, mount_state_path),
     )
-    network = TlsNetwork(config.ca_certificate, config.certificate, config.private_key)
+    if files.is_stored:
+        files.write_missing_files()
+    else:
+        record_source = f"the records in {config.data_directory}"
+        collect_evidence(objects).check_configuration(files.configuration, files.source, record_source)
+
+    def store_configuration() -> None:
+        if not objects.find_directory_error():  # Its volume may have become absent.
+            files.write_missing_files()
+
+    identity = Identity("worker", str(config.index))
+    guard = ConfigurationGuard(identity, files.configuration, files.source, files.is_stored, store_configuration)
+    network = TlsNetwork(config.ca_certificate, config.certificate, config.private_key, greeting_handler=guard)
 
     def count_sharing_members() -> int:
         """A spare stores nothing until it replaces one of the initial members."""
@@ -36,6 +52,6 @@ def run_worker(config_path: Path) -> None:
         worker = Worker(cluster, config.index, network, objects, get_sharing_count=count_sharing_members)
         async with start_monitoring(config, network, worker):
             heap_task = manage_heap(worker.get_sent_bytes, cluster.worker_memory_budget_bytes)
-            await asyncio.gather(heap_task, worker.serve(config.listen_address))
+            await asyncio.gather(heap_task, guard.run_service(worker.serve(config.listen_address)))
 
     run_service(f"worker {config.index}", serve)

@@ -5,14 +5,16 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
 
+import msgspec
 import typer
 
 from coded_kmeans.cli.output.formatting import format_value
 from coded_kmeans.errors import InvalidInputError, RefusedError
 
 if TYPE_CHECKING:
-    from coded_kmeans.api.config import ClusterConfig
+    from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig
     from coded_kmeans.metadata.interface import MetadataStore
+    from coded_kmeans.service.configuration_file import ConfigurationFiles
 
 Result = TypeVar("Result")
 SnapshotFile = Annotated[Path, typer.Argument(metavar="FILE", help="The snapshot file.")]
@@ -28,7 +30,10 @@ def back_up_metadata(snapshot_file: SnapshotFile, config_file: CoordinatorConfig
 
     if snapshot_file.is_dir() or not snapshot_file.parent.is_dir():
         raise InvalidInputError(f"{snapshot_file} must be a file in an existing directory")
-    snapshot = _run_with_store(config_file, lambda store, cluster, _: create_snapshot(store, cluster.cluster_id))
+    config, cluster, files = _load_configs(config_file)
+    snapshot = _run_with_store(config_file, config, lambda store: create_snapshot(store, cluster.cluster_id))
+    if files.is_stored:
+        snapshot = msgspec.structs.replace(snapshot, configuration=files.configuration)
     write_snapshot(snapshot_file, snapshot)
     print(f"Wrote {format_value(snapshot_file)}; jobs: {snapshot.job_count}")
 
@@ -42,31 +47,38 @@ def restore_metadata(snapshot_file: SnapshotFile, config_file: CoordinatorConfig
     from coded_kmeans.net.interface import Identity
 
     snapshot = read_snapshot(snapshot_file)
+    config, cluster, files = _load_configs(config_file)
+    if snapshot.cluster_id == cluster.cluster_id:  # `restore_snapshot` names another cluster as such.
+        snapshot.check_configuration(files.configuration, files.source)
 
-    async def restore(store: "MetadataStore", cluster: "ClusterConfig", coordinator_index: int) -> str:
+    async def restore(store: "MetadataStore") -> str:
         # A paused coordinator, or one whose SQLite file was deleted, has no lease in the store.
         if indexes := [index for index, address in enumerate(cluster.coordinator_addresses) if is_listening(address)]:
             raise RefusedError(f"coordinators {indexes} are running; stop every coordinator before a restore")
-        entry = create_entry_at(time.time(), Identity("coordinator", str(coordinator_index)), "restore")
+        entry = create_entry_at(time.time(), Identity("coordinator", str(config.index)), "restore")
         return await restore_snapshot(store, cluster.cluster_id, snapshot, entry)
 
-    generation_id = _run_with_store(config_file, restore)
+    generation_id = _run_with_store(config_file, config, restore)
     print(f"Restored as generation {generation_id}; jobs: {snapshot.job_count}. Start the coordinators to reconcile.")
 
 
+def _load_configs(config_file: Path) -> tuple["CoordinatorConfig", "ClusterConfig", "ConfigurationFiles"]:
+    from coded_kmeans.api.config import CoordinatorConfig, load_config
+    from coded_kmeans.service.configuration_file import load_cluster
+
+    config = load_config(config_file, CoordinatorConfig)
+    return config, *load_cluster(config_file, config)
+
+
 def _run_with_store(
-    config_file: Path, operation: Callable[["MetadataStore", "ClusterConfig", int], Awaitable[Result]]
+    config_file: Path, config: "CoordinatorConfig", operation: Callable[["MetadataStore"], Awaitable[Result]]
 ) -> Result:
     import asyncio
 
-    from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, load_config
     from coded_kmeans.coordinator.main import open_configured_store
-
-    config = load_config(config_file, CoordinatorConfig)
-    cluster = load_config(config.cluster, ClusterConfig)
 
     async def run_operation() -> Result:
         async with open_configured_store(config, config_file) as store:
-            return await operation(store, cluster, config.index)
+            return await operation(store)
 
     return asyncio.run(run_operation())

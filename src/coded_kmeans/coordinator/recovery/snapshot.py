@@ -7,11 +7,14 @@ import asyncio
 import hashlib
 import secrets
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
-from coded_kmeans.api.records import decode_record
+from coded_kmeans.api.configuration import Configuration
+from coded_kmeans.api.earlier_configuration import ConfigurationEvidence
+from coded_kmeans.api.records import JobRecord, Manifest, decode_record
 from coded_kmeans.coordinator.state.catalog import (
     AUDIT_PREFIX,
     COORDINATOR_PREFIX,
@@ -19,12 +22,14 @@ from coded_kmeans.coordinator.state.catalog import (
     HISTORY_PREFIX,
     JOB_PREFIX,
     LEASE_PREFIX,
+    PLACEMENT_KEY,
     RECONCILER_KEY,
     REVOCATION_PREFIX,
     VERSION_KEY,
     Catalog,
     Generation,
     encode_records,
+    format_data_prefix,
 )
 from coded_kmeans.coordinator.state.cluster.leases import LEASE_SECONDS, SKEW_PREFIX
 from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
@@ -43,10 +48,30 @@ class Snapshot(msgspec.Struct, frozen=True):
     values: dict[str, bytes]
     generation_number: int = 0
     fence_id: str = ""
+    configuration: Configuration | None = None
+    """None if the coordinator had not stored it, as before release 0.5.0."""
 
     @property
     def job_count(self) -> int:
         return sum(key.startswith(JOB_PREFIX) for key in self.values)
+
+    def check_configuration(self, configuration: Configuration, source: str) -> None:
+        """Raise ConfigurationError if the snapshot contradicts `configuration`, which is from the file `source`."""
+        if self.configuration:
+            configuration.check_stored(source, [self.configuration], "the snapshot")
+            return
+        evidence = ConfigurationEvidence()
+        if placement := self.values.get(PLACEMENT_KEY):
+            evidence.add_placement(placement)
+        for job_key in (key for key in self.values if key.startswith(JOB_PREFIX)):
+            with suppress(msgspec.DecodeError, UnicodeDecodeError):  # A reconciliation restores a damaged record.
+                job = decode_record(self.values[job_key], JobRecord)
+                prefix = format_data_prefix(job.job_id, "manifest/")
+                manifests = [
+                    decode_record(each, Manifest) for key, each in self.values.items() if key.startswith(prefix)
+                ]
+                evidence.add_job(job, manifests)
+        evidence.check_configuration(configuration, source, "the snapshot's records")
 
 
 def _is_snapshot_key(key: str) -> bool:

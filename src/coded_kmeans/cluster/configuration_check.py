@@ -1,0 +1,16 @@
+"""Refuses the start of a cluster directory or bundle whose `cluster.toml` contradicts the stored configuration."""
+
+import functools
+from pathlib import Path
+
+from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, WorkerConfig, load_config, parse_config
+from coded_kmeans.service.configuration_file import ConfigurationFiles
+
+
+def check_stored_configurations(directory: Path) -> None:
+    """Raise ConfigurationError. Each process repeats the check when it starts, and includes its data directory."""
+    parse_cluster = functools.cache(lambda path: parse_config(path, ClusterConfig))
+    for kind, config_type in (("workers", WorkerConfig), ("coordinators", CoordinatorConfig)):
+        for path in sorted((directory / kind).glob("*/config.toml")):
+            config = load_config(path, config_type)
+            ConfigurationFiles(path, config, parse_cluster(config.cluster.resolve()), reads_data_directory=False)
