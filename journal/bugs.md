@@ -97,7 +97,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 |---|---|
 | partly fixed | [A summary line with few digits is read, and an address that reads as records is refused](bugs/csv-with-two-meanings.md) |
 | fixed | [A CSV record of only delimiters was skipped, so later labels shifted](bugs/record-of-delimiters-is-skipped.md) |
-| given up | [In a group of 3 S + 1 workers, a repair from the last D + 1 shares spread a wrong one](bugs/repair-from-last-shares-spreads-wrong-share.md) |
+| fixed | [In a group of 3 S + 1 workers, a repair from the last D + 1 shares spread a wrong one](bugs/repair-from-last-shares-spreads-wrong-share.md) |
 | fixed | [Lines of totals that 0.3.0 refused are read](bugs/totals-of-0-3-0-are-read.md) |
 | fixed | [A Parquet part without an extension that is truncated to 0 bytes counts as empty](bugs/zero-byte-part-is-read-as-empty.md) |
 | fixed | [A compressed file that is truncated between frames is read](bugs/file-truncated-between-frames.md) |

@@ -28,11 +28,25 @@ Before, a flip between their receipt and their write gave a wrong share under a 
 
 ## What it cannot do
 
-- Shares of earlier releases have no checksum, and for them the two states with the same bytes remain. They are repaired as before, unless the metadata
-  records that one of their repairs has failed.
+- Shares of earlier releases have no checksum, and for them the two states with the same bytes remain. They need [D + 2 senders](#shares-without-a-checksum).
 - Whoever changes a share and recomputes its linear checksum too is not detected by D + 1 senders. That is a deliberate deviation. A MAC under a shared secret key would
   detect it, at the price of a product in every task.
 - With S shares of Q lost and one more wrong, D right shares remain. The object is then reported as lost.
+
+## Shares without a checksum
+
+Release 0.4.0 repaired them from D + 1, unless the metadata recorded an earlier failure. That kept their durability, and could still change a result. Now a sender
+refuses such a repair, so no coordinator's knowledge matters for a right answer, and that record is gone. The coordinator still has to tell a wait from a loss.
+
+| How it knows that an object has no checksum | Verdict |
+|---|---|
+| Its job is from 0.3.0 or earlier | Used only to keep shares: a suspect's discard and a replacement leave D + 2. As the rule for repairs, it would make later uploads to such a job, which have checksums, survive one loss fewer. |
+| Workers report it in their inventories | Not built. Each would read every such share at its start, and the protocol would have a message only for old data. |
+| The refusal names the object | Chosen. It costs one failed attempt per object and set of senders, and counts against no worker. |
+
+Only the coordinator that tried the repair can therefore report such an object as lost. Another one reports that it awaits a repair.
+
+Adding checksums at the upgrade was rejected: a worker would compute one for a wrong share too.
 
 ## Cost
 

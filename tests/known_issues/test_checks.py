@@ -7,18 +7,6 @@ from tests.simulation.recovery import start_recovery_cluster
 from tests.simulation.test_small_groups import create_job_with_wrong_share, flip_stored_bit, remove_linear_checksums
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="D + 1 shares cannot check each other, and a repair must not need more"
-)
-def test_repair_from_the_last_shares_of_an_earlier_release_does_not_spread_a_wrong_one():
-    with start_recovery_cluster(group_size=4) as cluster:
-        job_id = create_job_with_wrong_share(cluster, missing_indexes=[3])
-        cluster.call("admin", "seal_job", job_id)
-        cluster.advance_time(60)
-        if cluster.get_status(job_id).state == "succeeded":
-            cluster.assert_result(job_id, "a")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="D + 2 shares detect a wrong one, but cannot locate it")
 def test_group_with_one_surplus_answer_repairs_a_wrong_copy_among_the_last_ones_of_an_earlier_release():
     with start_recovery_cluster(group_size=5) as cluster:

@@ -7,7 +7,7 @@ from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.worker.requests import RequestHandler
 from coded_kmeans.worker.shares import ShareStore
 from tests.simulation.recovery import start_recovery_cluster
-from tests.simulation.test_small_groups import create_job_with_wrong_share, flip_stored_bit, remove_linear_checksums
+from tests.simulation.test_small_groups import create_job_with_wrong_share, flip_stored_bit
 
 
 def get_row_shares(cluster, worker_index):
@@ -63,14 +63,11 @@ def test_wrong_result_share_does_not_block_a_download(name_part):
         cluster.assert_result(job_id, "a")
 
 
-@pytest.mark.parametrize("has_checksums", [True, False])
-def test_upload_on_a_quorum_survives_s_lost_disks(has_checksums):
+def test_upload_on_a_quorum_survives_s_lost_disks():
     with start_recovery_cluster(group_size=4) as cluster:
         with cluster.stop_machines([cluster.workers[3]]):
             job_id = cluster.create_job()
             expected_shares = get_row_shares(cluster, 0)
-            if not has_checksums:
-                remove_linear_checksums(cluster)
             with cluster.stop_machines([cluster.workers[0]]):
                 cluster.disks[0].wipe()
         cluster.run_until(lambda: get_row_shares(cluster, 0))

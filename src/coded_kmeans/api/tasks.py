@@ -251,11 +251,17 @@ class RepairTask(Message, frozen=True, tag="repair"):
     senders: tuple[int, ...] = ()
     """The positions that hold every object, in a group that may repair from fewer than `decoding_count`."""
     has_checksums: bool = False
-    """Whether each share is repaired together with its linear checksum, which `element_counts` does not include."""
-    requires_stored_checksums: bool = False
-    """Whether a sender fails if a share has no stored checksum. Otherwise it computes one."""
+    """Whether each share is repaired together with its linear checksum, which `element_counts` does not include.
+
+    A sender computes a missing one only if `senders` can check each other. Otherwise it reports the object.
+    """
     checks_degree: bool = False
     """Whether `senders` first check their staged shares. Any later failure is then a worker's fault."""
+
+
+def describe_missing_checksum(name: str) -> str:
+    """Return the reason with which a sender fails a RepairTask that has too few senders for object `name`."""
+    return f"too few senders can check object {name}, which has no linear checksum"
 
 
 SlicedTask: TypeAlias = AssignTask | ValidateTask | PrepareTask

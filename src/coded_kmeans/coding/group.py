@@ -49,7 +49,7 @@ class GroupParameters:
 
     @property
     def minimum_sender_count(self) -> int:
-        """The fewest shares from which an object is repaired, whether they have linear checksums or not.
+        """The fewest shares from which an object is repaired, if linear checksums or commitments check D + 1 of them.
 
         One that a quorum stored must survive max(S, 1) losses, and a wrong share if D + 2 right ones then remain.
         """
@@ -58,7 +58,7 @@ class GroupParameters:
 
     @property
     def checked_sender_count(self) -> int:
-        """The fewest shares without linear checksums that repair an object of which one is known to be wrong."""
+        """The fewest shares without linear checksums from which an object is repaired. They check each other."""
         return max(self.minimum_sender_count, self.degree + 2)
 
     @property

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.state.catalog import Catalog, Placement, TaskKey
 from coded_kmeans.coordinator.state.cluster.clock import ClusterClock
 from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
@@ -38,6 +39,8 @@ class Context:
     """The live objects of which too few shares remain for a repair."""
     loss_reporters: dict[str, int] = field(default_factory=dict)
     """For each lost object, the mask of the workers whose latest inventory lacked it, even if they are down now."""
+    unchecked_senders: dict[str, int] = field(default_factory=dict)
+    """By object, the bitmap of the senders that failed its repair for lack of a linear checksum."""
 
     def get_time(self) -> float:
         """Return seconds since the Unix epoch, for a stamp or a refusal. Decisions need `clock.has_time_passed`."""
@@ -68,6 +71,14 @@ class Context:
     def get_unreadable_mask(self) -> int:
         """Return the workers with read errors or without a volume. The shares that they lack may still exist."""
         return build_mask(index for index, link in self.registry.links.items() if link.heartbeat.has_unreadable_objects)
+
+    def lacks_linear_checksum(self, name: str) -> bool:
+        """Return whether a repair has found none on one of the workers that hold object `name` now."""
+        senders = self.unchecked_senders.get(name, 0)
+        return bool(senders) and not senders & ~self.registry.location_masks.get(name, 0)
+
+    def count_needed_senders(self, name: str, group: GroupParameters) -> int:
+        return group.checked_sender_count if self.lacks_linear_checksum(name) else group.minimum_sender_count
 
     def list_dispensable_workers(self, group_index: int) -> list[int]:
         """Return the usable workers, or none if a quorum needs every one of them."""

@@ -22,7 +22,16 @@ from coded_kmeans.api.objects import (
     is_validated_share_name,
     parse_encoding_id,
 )
-from coded_kmeans.api.tasks import AssignTask, PrepareTask, RepairTask, Task, TransferTask, UpdateTask, ValidateTask
+from coded_kmeans.api.tasks import (
+    AssignTask,
+    PrepareTask,
+    RepairTask,
+    Task,
+    TransferTask,
+    UpdateTask,
+    ValidateTask,
+    describe_missing_checksum,
+)
 from coded_kmeans.api.worker_requests import StageMetrics
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.linear_checksum import (
@@ -217,8 +226,8 @@ class WorkerAttempt:
             return remove_trailer(data)
         if find_trailer_field(data):
             return data[:-MARKER_BYTES]
-        if task.requires_stored_checksums:
-            raise ProtocolError(f"{len(task.senders)} senders are too few to check a share without a linear checksum")
+        if len(task.senders) < self.session.group.checked_sender_count:
+            raise ProtocolError(describe_missing_checksum(name))
         field = BINARY_FIELD if task.is_binary else PRIME_FIELD
         return await self.compute(lambda: b"".join([data, compute_linear_checksum(name, field, data)]), len(data))
 

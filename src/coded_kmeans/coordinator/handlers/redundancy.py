@@ -3,9 +3,11 @@
 from collections.abc import Iterator
 
 from coded_kmeans.api.control import HUNG_MESSAGE
+from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.maintenance.losses import count_required_shares
+from coded_kmeans.coordinator.maintenance.losses import count_required_shares, count_retained_shares
 from coded_kmeans.coordinator.state.catalog import CREATION_KEY, JOB_PREFIX, TRANSACTION_SIZE, VERSION_KEY, Placement
+from coded_kmeans.coordinator.state.progress import LiveObject
 from coded_kmeans.coordinator.state.uploads.missing_shares import is_validation_failing, list_upload_objects
 from coded_kmeans.errors import RefusedError, UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
@@ -13,19 +15,20 @@ from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 LISTED_JOB_COUNT = 20
 
 
-def _iterate_confirmed_objects(context: Context, group_index: int) -> Iterator[tuple[str, int, int]]:
-    """Yield the job id, the location mask and the share count for a repair, of each input and committed result."""
-    for job_id, progress in context.view.stored_jobs.items():
+def _iterate_confirmed_objects(context: Context, group_index: int) -> Iterator[tuple[str, LiveObject]]:
+    """Yield the name and the description of each input and committed result."""
+    for progress in context.view.stored_jobs.values():
         names: set[str | None] = set(progress.list_irreplaceable_inputs())
         for commit in progress.commits:
             names.update(commit.centers, commit.releases, commit.labels, [commit.counts])
         for name, live_object in progress.live_objects.items():
             if name in names and live_object.group_index == group_index:
-                needed_count = count_required_shares(context, name, live_object)
-                yield job_id, context.registry.location_masks.get(name, 0), needed_count
+                yield name, live_object
 
 
-def _iterate_complete_objects(context: Context, group_index: int, worker_index: int) -> Iterator[tuple[str, int, int]]:
+def _iterate_complete_objects(
+    context: Context, group_index: int, worker_index: int
+) -> Iterator[tuple[str, LiveObject]]:
     """The same for each segment of a complete upload whose share the worker can provide to a repair.
 
     A replacement must end the wait for an absent worker or for a failing validation, so those protect no upload.
@@ -33,11 +36,11 @@ def _iterate_complete_objects(context: Context, group_index: int, worker_index: 
     link = context.registry.links[worker_index] if worker_index in context.list_usable_workers(group_index) else None
     if link is None or link.heartbeat.write_error == HUNG_MESSAGE:
         return
-    for job_id, progress in context.view.jobs.items():
+    for progress in context.view.jobs.values():
         for staging in (each for each in progress.complete_stagings if not is_validation_failing(context, each)):
             for name, each in list_upload_objects(progress, staging).items():
                 if name in link.objects:
-                    yield job_id, context.registry.location_masks[name], count_required_shares(context, name, each)
+                    yield name, each
 
 
 async def _read_job_conditions(context: Context) -> dict[str, int]:
@@ -94,11 +97,14 @@ async def check_redundancy(context: Context, placement: Placement, worker_index:
     job_ids, awaited_workers = set(), 0
     objects = list(_iterate_confirmed_objects(context, group_index))
     objects += _iterate_complete_objects(context, group_index, worker_index)
-    for job_id, locations, needed_count in objects:
+    for name, live_object in objects:
+        job_id, locations = parse_object_name(name)[0], context.registry.location_masks.get(name, 0)
+        needed_count = count_required_shares(context, name, live_object)
         possible_holders, lacking_workers = members & (locations | unknown), members & ~(locations & usable)
         if not possible_holders & worker_mask or possible_holders.bit_count() < needed_count:
             continue
-        if (locations & usable & ~worker_mask).bit_count() < needed_count:
+        group = context.cluster.get_group(live_object.surplus_count)
+        if (locations & usable & ~worker_mask).bit_count() < count_retained_shares(context, name, group, needed_count):
             job_ids.add(job_id)
             awaited_workers |= lacking_workers
         elif unrepaired_spares := lacking_workers & spares:

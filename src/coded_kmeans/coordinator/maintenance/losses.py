@@ -9,6 +9,7 @@ import secrets
 from collections.abc import Mapping
 
 from coded_kmeans.api.objects import is_validated_share_name, parse_object_name
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import TaskResult
 from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject
@@ -22,12 +23,23 @@ def _get_lacking_workers(context: Context, name: str, reporting_workers: int) ->
     return (reporting_workers | context.loss_reporters.get(name, 0)) & ~context.registry.location_masks.get(name, 0)
 
 
+def _may_lack_checksum(context: Context, name: str) -> bool:
+    """Only a job of release 0.3.0 or earlier has such shares in a group that stores linear checksums."""
+    progress = context.view.stored_jobs.get(parse_object_name(name)[0])
+    return is_validated_share_name(name) and not (progress and progress.job.has_linear_checksums)
+
+
 def count_required_shares(context: Context, name: str, live_object: LiveObject) -> int:
+    """Return the number of shares below which the object is lost."""
     group = context.cluster.get_group(live_object.surplus_count)
-    progress = context.view.stored_jobs.get(parse_object_name(name)[0]) if group.has_linear_checksums else None
-    if progress and progress.job.has_linear_checksums and is_validated_share_name(name):
+    if is_validated_share_name(name) and not (_may_lack_checksum(context, name) or context.lacks_linear_checksum(name)):
         return group.degree + 1
-    return group.minimum_sender_count
+    return context.count_needed_senders(name, group)
+
+
+def count_retained_shares(context: Context, name: str, group: GroupParameters, minimum_count: int) -> int:
+    """Return the number of shares that must remain when one is given up: `minimum_count` if all have checksums."""
+    return max(minimum_count, group.checked_sender_count if _may_lack_checksum(context, name) else 0)
 
 
 def _list_lost_names(context: Context, objects: Mapping[str, LiveObject], reporting_workers: int) -> set[str]:
@@ -73,7 +85,7 @@ def _list_unreachable_results(context: Context, progress: JobProgress, reporting
         name
         for name in names & progress.live_objects.keys()
         if can_recompute[group_index := progress.live_objects[name].group_index]
-        and (masks[group_index] & locations.get(name, 0)).bit_count() < group.minimum_sender_count
+        and (masks[group_index] & locations.get(name, 0)).bit_count() < context.count_needed_senders(name, group)
     }
     return progress.list_unusable_results(unreachable_names)
 

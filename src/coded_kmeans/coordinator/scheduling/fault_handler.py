@@ -10,6 +10,7 @@ from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.tasks import RepairTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.maintenance.losses import count_retained_shares
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure, Success
 from coded_kmeans.coordinator.scheduling.retry_policy import Exclude, Restore, RetryPolicy, Slack, Verdict
@@ -106,7 +107,9 @@ class FaultHandler:
             )
             for name in names:
                 copies = registry.location_masks[name] & others
-                if other_suspects & ~copies or copies.bit_count() < needed_count:
+                if other_suspects & ~copies or copies.bit_count() < count_retained_shares(
+                    context, name, group, needed_count
+                ):
                     return False
             critical_names = [
                 name for name in names if (registry.location_masks[name] & others).bit_count() == group.decoding_count

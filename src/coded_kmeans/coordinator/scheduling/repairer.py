@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from coded_kmeans.api.control import HUNG_MESSAGE
 from coded_kmeans.api.objects import is_validated_share_name, parse_object_name
-from coded_kmeans.api.tasks import RepairTask, ValidateTask
+from coded_kmeans.api.tasks import RepairTask, ValidateTask, describe_missing_checksum
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.context import Context, Stall
 from coded_kmeans.coordinator.maintenance.validation import has_input_quorum
@@ -28,12 +28,10 @@ from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.repair_runner import Repair, RepairRunner
 from coded_kmeans.coordinator.scheduling.retry_policy import FULL_SWEEP_COUNT, GiveUp, RetryPolicy, Slack
 from coded_kmeans.coordinator.state.catalog import TaskKey
-from coded_kmeans.coordinator.state.inconsistent_objects import read_inconsistent_names, write_inconsistent_names
 from coded_kmeans.coordinator.state.inventory_cache import InventoryCache, list_incomplete_objects
 from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject, ReadyTask
 from coded_kmeans.coordinator.state.results import get_writable_mask, list_objects_without_quorum
 from coded_kmeans.coordinator.state.uploads.missing_shares import describe_staged_objects
-from coded_kmeans.errors import UnavailableError
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.mpc.runtime.messages import build_mask
 
@@ -80,7 +78,6 @@ class GroupRepairer:
         """The running attempts that a task waits for, and that follow no failure."""
         self._target_failures: dict[int, tuple[float, float]] = {}
         """By worker index: the time of the latest failure, and the delay of background repairs."""
-        self._inconsistent_names: set[str] = set()
         self._stalled_validations: set[TaskKey] = set()
         self._failure_times: dict[str, float] = {}
         """When each object's repair last failed its checks with no remedy left, for example on a faulty target."""
@@ -103,14 +100,11 @@ class GroupRepairer:
         progress = self._context.view.jobs.get(parse_object_name(name)[0])
         return progress.live_objects.get(name) if progress else None
 
-    def _count_needed_senders(self, name: str, group: GroupParameters) -> int:
-        """Without linear checksums, shares that have been inconsistent are never repaired from too few to detect it."""
-        return group.checked_sender_count if name in self._inconsistent_names else group.minimum_sender_count
-
     def _can_repair(self, name: str, group: GroupParameters, sender_count: int) -> bool:
-        if _has_checksum(name, group) and name not in self._context.lost_objects:
+        context = self._context
+        if _has_checksum(name, group) and name not in context.lost_objects and not context.lacks_linear_checksum(name):
             return sender_count > group.degree
-        return sender_count >= self._count_needed_senders(name, group)
+        return sender_count >= context.count_needed_senders(name, group)
 
     def _get_eligible_targets(self, is_background: bool) -> int:
         """Return the mask of the usable workers that can store shares, and have not failed recently."""
@@ -171,7 +165,7 @@ class GroupRepairer:
             if not self._can_repair(name, job_group, copy_count):
                 continue
             if chosen:  # Leave enough common senders for S of them to pause.
-                needed_count = self._count_needed_senders(name, job_group)
+                needed_count = context.count_needed_senders(name, job_group)
                 sender_count = min(senders.bit_count(), needed_count + group.fault_threshold)
                 # No object loses the sender that checks the others.
                 sender_count = max(sender_count, min(max(senders.bit_count(), copy_count), job_group.degree + 2))
@@ -213,7 +207,7 @@ class GroupRepairer:
     def _list_awaited_senders(self, task: RepairTask, group: GroupParameters, senders: set[int]) -> tuple[int, ...]:
         """Return the positions of `senders`, without those that have missed a heartbeat if the others suffice."""
         timely = self._context.registry.get_responsive_workers(sorted(senders), MISSED_HEARTBEAT_SECONDS)
-        is_enough = all(len(timely) >= self._count_needed_senders(name, group) for name in task.element_counts)
+        is_enough = all(len(timely) >= self._context.count_needed_senders(name, group) for name in task.element_counts)
         return tuple(sorted(map(self._context.get_members(self._group_index).index, timely if is_enough else senders)))
 
     def _get_slack(self, task: RepairTask, policy: RetryPolicy, senders: set[int], needed_count: int) -> Slack:
@@ -231,19 +225,12 @@ class GroupRepairer:
             context.list_dispensable_workers(group_index),
         )
 
-    async def _requires_stored_checksums(self, task: RepairTask, group: GroupParameters) -> bool:
-        if group.minimum_sender_count <= len(task.senders) < group.checked_sender_count:
-            try:
-                names = await read_inconsistent_names(self._context.catalog, task.element_counts)
-            except UnavailableError:
-                return True
-            self._inconsistent_names |= names
-        return any(len(task.senders) < self._count_needed_senders(name, group) for name in task.element_counts)
-
-    async def _store_consistency(self, task: RepairTask, group: GroupParameters, is_inconsistent: bool) -> None:
-        if group.minimum_sender_count < group.checked_sender_count:
-            names = sorted(self._inconsistent_names.intersection(task.element_counts))
-            await write_inconsistent_names(self._context.catalog, names, is_inconsistent)
+    def _record_missing_checksums(self, task: RepairTask, reason: str) -> bool:
+        """Return whether `reason` names an object without a linear checksum. Its repair then awaits more senders."""
+        context, members = self._context, self._context.get_members(self._group_index)
+        names = [name for name in task.element_counts if describe_missing_checksum(name) in reason]
+        context.unchecked_senders.update(dict.fromkeys(names, build_mask(members[each] for each in task.senders)))
+        return bool(names)
 
     async def _start_task(self, runner: RepairRunner, task: RepairTask, validation: ReadyTask | None = None) -> None:
         targets = build_mask(map(self._context.get_members(self._group_index).__getitem__, task.targets))
@@ -268,12 +255,9 @@ class GroupRepairer:
         disconnected, slacks = self._links.choose_omitted(context.list_usable_workers(self._group_index), slacks)
         omitted = policy.choose_omitted(slacks) | disconnected
         has_checksums = all(_has_checksum(name, group) for name in task.element_counts)
-        task = replace(task, checks_degree=bool(validation and policy.inconsistent_count))
+        task = replace(task, has_checksums=has_checksums, checks_degree=bool(validation and policy.inconsistent_count))
         if has_checksums or task.checks_degree or group.minimum_sender_count < group.decoding_count:
             task = replace(task, senders=self._list_awaited_senders(task, group, senders - omitted))
-        if has_checksums:
-            is_unchecked = await self._requires_stored_checksums(task, group)
-            task = replace(task, has_checksums=True, requires_stored_checksums=is_unchecked)
         repair.attempt = attempt = Attempt(
             context.registry,
             group,
@@ -298,19 +282,15 @@ class GroupRepairer:
         if isinstance(outcome, Success) or outcome.kind != "inconsistent":
             self._record_target_outcomes(attempt, task)
         if isinstance(outcome, Success):
-            await self._store_consistency(task, group, is_inconsistent=False)
             for name in task.element_counts:
                 self._failure_times.pop(name, None)
-                self._inconsistent_names.discard(name)
+                context.unchecked_senders.pop(name, None)
             self._faults.record_success(policy, omitted - disconnected)
             await self._faults.clear_suspects(policy.restored_workers.keys() - omitted)
             return None
-        if outcome.kind == "inconsistent" and len(task.senders) >= group.checked_sender_count:
-            self._inconsistent_names = set(
-                filter(self._get_live_object, {*self._inconsistent_names, *task.element_counts})
-            )
-            await self._store_consistency(task, group, is_inconsistent=True)
         logger.warning("repair abandoned: %s", outcome.reason)
+        if self._record_missing_checksums(task, outcome.reason):  # No worker is at fault.
+            return repair.policy
         if outcome.kind == "stalled":
             self._links.record_stall(disconnected)
         verdict = await self._faults.handle_failure(policy, outcome, slacks, omitted, group, task.element_counts)

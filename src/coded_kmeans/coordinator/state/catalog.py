@@ -51,7 +51,7 @@ TRANSACTION_SIZE = 100
 
 
 def format_data_prefix(job_id: str, section: str = "") -> str:
-    """Sections: `staging/`, `validation/`, `manifest/`, `copy/`, `result/`, `commit/` and `inconsistent/`."""
+    """Sections: `staging/`, `validation/`, `manifest/`, `copy/`, `result/` and `commit/`."""
     return f"data/{job_id}/{section}"
 
 

@@ -38,7 +38,7 @@ def list_unrepairable_objects(context: Context, progress: JobProgress, staging: 
         name: each
         for name, each in list_upload_objects(progress, staging).items()
         if usable[each.group_index].bit_count() >= group.quorum
-        and (locations.get(name, 0) & usable[each.group_index]).bit_count() < group.minimum_sender_count
+        and (locations.get(name, 0) & usable[each.group_index]).bit_count() < context.count_needed_senders(name, group)
     }
 
 
