@@ -88,6 +88,7 @@ Each file records one design decision: the problem, the options with their figur
 - [metadata-store.md](metadata-store.md): Conditional transactions whose responses may be lost
 - [record-confirmation.md](record-confirmation.md): What a response may confirm, and which record wins in a recovery
 - [replacement-quorums.md](replacement-quorums.md): Replacements that the replaced workers know nothing of
+- [recovery-machine.md](recovery-machine.md): Recovery as a state machine
 - [metadata-restore.md](metadata-restore.md): Recovering from a loss of the metadata
 - [stored-configuration.md](stored-configuration.md): Refusing a start whose parameters contradict the stored shares
 - [etcd-recovery.md](etcd-recovery.md): Two lost etcd members of five, and releases without TLS 1.3

@@ -1,6 +1,7 @@
 """The import rules of docs/architecture.md, checked on the syntax tree. Local and type-only imports count."""
 
 import ast
+import re
 from pathlib import Path
 
 import pytest
@@ -28,7 +29,19 @@ LAYERS = (
 LAYER_INDEXES = {package: index for index, packages in enumerate(LAYERS) for package in packages}
 PURE_MODULES = {
     *("abc", "bisect", "collections", "concurrent", "dataclasses", "functools", "hashlib", "heapq", "itertools"),
-    *("array", "math", "operator", "statistics", "struct", "typing", "cryptography", "msgspec", "numpy", "xxhash"),
+    *(
+        "array",
+        "enum",
+        "math",
+        "operator",
+        "statistics",
+        "struct",
+        "typing",
+        "cryptography",
+        "msgspec",
+        "numpy",
+        "xxhash",
+    ),
 }
 PURE_ATTRIBUTES = {
     *("asyncio.Event", "asyncio.Future", "asyncio.Queue", "asyncio.Task", "asyncio.TaskGroup"),
@@ -89,6 +102,18 @@ def test_lloyd_and_lower_layers_use_no_socket_disk_or_clock():
     }
     assert "mpc/runtime/session.py" in violations
     assert {name: impure_names for name, impure_names in violations.items() if impure_names} == {}
+
+
+def test_transitions_of_recovery_use_no_socket_disk_or_clock():
+    source = (ROOT / "coordinator/recovery/machine.py").read_text()
+    assert not find_impure_names(source) and "async " not in source
+
+
+def test_only_recovery_and_the_access_to_the_store_read_the_generation():
+    pattern = re.compile(r"\.generation(_revision|_number)?\b|\bGeneration\b|GENERATION_KEY|_generations?\(")
+    names = {name for name, package, source in iterate_modules() if package == "coordinator" and pattern.search(source)}
+    others = {name for name in names if not name.startswith("coordinator/recovery/")}
+    assert others == {"coordinator/state/catalog.py", "coordinator/state/view.py"}
 
 
 @pytest.mark.parametrize(

@@ -46,14 +46,15 @@ class Plan(Message, frozen=True, kw_only=True):
     """An earlier attempt of the task failed a check, perhaps because of a corrupted cache."""
     ignored_senders: tuple[int, ...] = ()
     """Positions that take part in a repair as if they lacked its objects, because their shares may be wrong."""
-    generation_number: int = 0
+    term: int = 0
+    """Increases with each reconciliation of the metadata."""
     is_urgent: bool = False
     """A task waits for this repair, so its frames precede the backlog of older attempts."""
 
     @property
     def rank(self) -> tuple[int, int]:
-        """Revisions restart when the store loses writes, so the generation takes precedence over `fence`."""
-        return self.generation_number, self.fence
+        """Revisions restart when the store loses writes, so `term` takes precedence over `fence`."""
+        return self.term, self.fence
 
 
 class JoinAttempt(Message, frozen=True):

@@ -54,6 +54,10 @@ class Context:
         groups = (placement or self.view.placement).groups
         return [(workers & _build_cached_mask(members)).bit_count() for members in groups]
 
+    def contains_quorums(self, workers: int, placement: Placement | None = None) -> bool:
+        """Return whether the bitmap `workers` has Q members of each group."""
+        return min(self.count_members(workers, placement)) >= self.cluster.group.quorum
+
     @property
     def read_quorum(self) -> int:
         """2 S + 1 members of a group share one with any Q members, even after S have lost their disks."""
@@ -67,6 +71,10 @@ class Context:
     def get_unread_record_mask(self) -> int:
         """Return the connected workers that cannot report all of their records."""
         return build_mask(index for index, link in self.registry.links.items() if link.heartbeat.has_unread_records)
+
+    def find_reportable_workers(self) -> int:
+        """Return the bitmap of the connected workers that can report all of their records."""
+        return build_mask(self.registry.links) & ~self.get_unread_record_mask()
 
     def get_unreadable_mask(self) -> int:
         """Return the workers with read errors or without a volume. The shares that they lack may still exist."""

@@ -13,10 +13,7 @@ from coded_kmeans.coordinator.audit.log import MAINTENANCE_SECONDS, AuditLog
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.requests import RequestHandler
 from coded_kmeans.coordinator.maintenance.jobs import JobMaintenance
-from coded_kmeans.coordinator.recovery.confirmation import Confirmation
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
-from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
-from coded_kmeans.coordinator.recovery.record_table import RecordTable
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.scheduling.mover import BatchMover
 from coded_kmeans.coordinator.scheduling.worker_synchronizer import PERIOD_SECONDS, WorkerSynchronizer
@@ -57,12 +54,10 @@ class Coordinator:
         self._context = Context(cluster, index, catalog, view, registry, clock, SuspectTable(catalog))
         self._network, self._retention_seconds = network, retention_seconds
         network.peer_certificates.revocations_loaded.clear()
-        table = RecordTable(self._context)
-        self._recovery, self._publisher = Recovery(self._context, table), RecordPublisher(self._context, table)
-        self._confirmation = Confirmation(self._context, self._publisher)
-        catalog.fence_write = functools.partial(self._recovery.fence_write, self._confirmation.confirm_generation)
-        self._audit_log = AuditLog(self._context, self._publisher)
-        self._handler = RequestHandler(self._context, self._recovery, self._confirmation, self._audit_log)
+        self._recovery = Recovery(self._context)
+        catalog.fence_write = self._recovery.fence_write
+        self._audit_log = AuditLog(self._context, self._recovery.publisher)
+        self._handler = RequestHandler(self._context, self._recovery, self._audit_log)
         self._deleted_jobs: set[str] = set()
         self._last_creation_time = 0.0
         self.etcd_member_states: dict[str, bool] = {}
@@ -71,8 +66,8 @@ class Coordinator:
         """Run until cancelled."""
         context, tasks = self._context, asyncio.TaskGroup()
         view, leases = context.view, LeaseKeeper(context, tasks, self._drive_resource)
-        maintenance = JobMaintenance(context, self._publisher)
-        synchronizer = WorkerSynchronizer(context, self._publisher)
+        maintenance = JobMaintenance(context, self._recovery.publisher)
+        synchronizer = WorkerSynchronizer(context, self._recovery.publisher)
         try:
             async with accept_connections(self._network, listen_address, self._accept_connection), tasks:
                 tasks.create_task(self._wait_for_revocations())
@@ -85,7 +80,7 @@ class Coordinator:
                 tasks.create_task(repeat_forever(maintenance.maintain_jobs, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._apply_deadlines, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._finish_deletions, ChangeSignal(), RENEWAL_SECONDS))
-                report_jobs = self._confirmation.report_durable_jobs
+                report_jobs = self._recovery.confirmation.report_durable_jobs
                 tasks.create_task(repeat_forever(report_jobs, ChangeSignal(), PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._update_metrics, ChangeSignal(), RENEWAL_SECONDS))
                 tasks.create_task(repeat_forever(self._audit_log.maintain_log, ChangeSignal(), MAINTENANCE_SECONDS))
@@ -96,7 +91,7 @@ class Coordinator:
 
     async def check_health(self) -> None:
         try:
-            await asyncio.wait_for(self._recovery.check_available(), HEALTH_TIMEOUT_SECONDS)
+            await asyncio.wait_for(self._recovery.check_reports(), HEALTH_TIMEOUT_SECONDS)
         except TimeoutError:
             raise UnavailableError(f"the metadata store did not answer within {HEALTH_TIMEOUT_SECONDS:g} s") from None
         context = self._context
@@ -158,5 +153,5 @@ class Coordinator:
                 if lifecycle.is_past_cutoff(context, progress.job):
                     await lifecycle.read_current_job(context, job_id)
                 elif ended_at and retention_seconds is not None and clock.has_time_passed(ended_at + retention_seconds):
-                    await self._recovery.check_available()
+                    await self._recovery.check_reports()
                     await lifecycle.delete_job(context, job_id, progress.revision)

@@ -195,13 +195,12 @@ class JobQueries:
             cause = ", which was below the minimums in its profile" if is_excluded else ""
             raise PermissionDeniedError(f"holder {holder!r} has no upload in job {job.job_id}{cause}")
         view = self._context.view
-        unverified_workers = view.generation.unverified_workers
         return ResultLocation(
             iteration,
             job.parameters,
             view.placement.groups,
             uploads,
-            unverified_workers,
+            view.unverified_workers,
             progress.column_digest,
             job.surplus_count,
             progress.commits[iteration - 1].release_kind,

@@ -32,7 +32,7 @@ from coded_kmeans.coordinator.handlers.revocations import add_revocations
 from coded_kmeans.coordinator.handlers.upload_status import get_upload_settings, list_own_uploads
 from coded_kmeans.coordinator.handlers.uploads import UploadService
 from coded_kmeans.coordinator.handlers.withdrawals import withdraw_upload
-from coded_kmeans.coordinator.recovery.confirmation import Confirmation
+from coded_kmeans.coordinator.recovery.machine import Agreement
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.request_fences import format_job_fence_key, read_revision
@@ -40,12 +40,12 @@ from coded_kmeans.errors import CodedKMeansError, PermissionDeniedError, Unavail
 from coded_kmeans.net.interface import Buffer, Connection, Identity
 
 
-def _count_required_reports(context: Context, request: CoordinatorRequest) -> int:
-    """Return the reports per group. Requests that depend on no job let an operator rebuild a lost group."""
+def _select_agreement(request: CoordinatorRequest) -> Agreement:
+    """Requests that depend on no job work while most workers are down."""
     match request:
         case ChangeJob(action="delete") | AddRevocations() | GetRevision():
-            return 0
-    return context.read_quorum
+            return Agreement.ONE_WORKER
+    return Agreement.READ_QUORUM
 
 
 def _find_changed_job_id(request: CoordinatorRequest) -> str | None:
@@ -73,10 +73,10 @@ async def _may_follow_delayed_request(context: Context, peer: Identity, request:
 
 
 class RequestHandler:
-    def __init__(self, context: Context, recovery: Recovery, confirmation: Confirmation, audit_log: AuditLog) -> None:
+    def __init__(self, context: Context, recovery: Recovery, audit_log: AuditLog) -> None:
         self._audit_log = audit_log
-        self._context, self._recovery, self._confirmation = context, recovery, confirmation
-        self._jobs, self._uploads = JobQueries(context, confirmation), UploadService(context)
+        self._context, self._recovery, self._confirmation = context, recovery, recovery.confirmation
+        self._jobs, self._uploads = JobQueries(context, recovery.confirmation), UploadService(context)
 
     async def handle_request(
         self, connection: Connection, peer: Identity, request: CoordinatorRequest, _: Buffer
@@ -97,14 +97,14 @@ class RequestHandler:
             raise
         except CodedKMeansError:
             if job_id := _find_changed_job_id(request):
-                await self._recovery.check_available()
+                await self._recovery.check_reports()
                 await self._confirmation.check_durable(job_id)
                 await self._audit_log.copy_job_events(job_id)
             await self._check_same_store(request, reset_count)
             raise
         await self._wait_for_record_copies(request, response)
         if may_follow_request and not isinstance(response, ValidationPending):
-            await self._recovery.fence_earlier_requests(self._confirmation.confirm_generation)
+            await self._recovery.fence_earlier_requests()
         await self._check_same_store(request, reset_count)
         match request, response:
             case LocateResult(job_id), ResultLocation(iteration):
@@ -115,7 +115,7 @@ class RequestHandler:
 
     async def _check_reports(self, request: CoordinatorRequest) -> None:
         remedy = FENCE_REMEDY if isinstance(request, ReplaceWorker) else ""
-        await self._recovery.check_reports(_count_required_reports(self._context, request), remedy=remedy)
+        await self._recovery.check_reports(_select_agreement(request), remedy)
 
     async def _check_same_store(self, request: CoordinatorRequest, reset_count: int) -> None:
         """A reconciliation that begins after this check finds the copies that preceded it."""
@@ -127,7 +127,7 @@ class RequestHandler:
         """Raise UnavailableError unless the change that `response` confirms would survive a loss of the metadata."""
         match request, response:
             case (BeginUpload() as upload) | CommitUpload(upload), UploadReceipt():
-                await self._confirm_job_change(upload.job_id)
+                await self._recovery.confirm_job_change(upload.job_id)
             # A recovery must never find the manifest of a replacement without the withdrawal that preceded it.
             case BeginUpload(job_id), UploadPlan():
                 if (progress := self._context.view.jobs.get(job_id)) and progress.job.withdrawals:
@@ -139,19 +139,11 @@ class RequestHandler:
             case ChangeJob(job_id, "delete"), _:
                 await self._confirmation.confirm_change(job_id)
             case CreateJob(job_id) | WithdrawUpload(job_id) | ChangeJob(job_id) | ExtendJob(job_id), _:
-                await self._confirm_job_change(job_id)
+                await self._recovery.confirm_job_change(job_id)
             case ReplaceWorker(), _:
-                await self._confirmation.confirm_change(CLUSTER_SCOPE)
-                await self._recovery.fence_absent_workers(self._confirmation.confirm_generation)
-                await self._confirmation.confirm_generation()
+                await self._recovery.confirm_replacement()
             case AddRevocations(waits_for_copies=True) | ReadmitWorker(), _:
                 await self._confirmation.confirm_change(CLUSTER_SCOPE)
-
-    async def _confirm_job_change(self, job_id: str) -> None:
-        """Confirm a change that an earlier, unconfirmed one could undo."""
-        await self._recovery.fence_absent_workers(self._confirmation.confirm_generation)
-        await self._confirmation.confirm_change(job_id)
-        await self._confirmation.confirm_generation()
 
     async def _answer_request(self, peer: Identity, request: CoordinatorRequest) -> Message:
         context = self._context

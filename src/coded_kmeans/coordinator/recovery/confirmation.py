@@ -26,6 +26,7 @@ from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, REPORTED_PREFIX, TOMBSTONE_PREFIX
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.uploads.staging import Staging
+from coded_kmeans.coordinator.state.view import Session
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask
 
@@ -57,8 +58,8 @@ class Confirmation:
     def __init__(self, context: Context, publisher: RecordPublisher) -> None:
         self._context, self._publisher = context, publisher
         self._loop = asyncio.get_running_loop()
-        self._reported_positions: dict[str, tuple[object, _Position]] = {}
-        """By job id, the view's `epoch` and a lower bound of the position under REPORTED_PREFIX."""
+        self._reported_positions: dict[str, tuple[Session, _Position]] = {}
+        """By job id, the view's `session` and a lower bound of the position under REPORTED_PREFIX."""
         self._reported_uploads: dict[str, dict[tuple[int, ...], _Uploads]] = {}
         """By job id and `_get_uploads_key`, those of the durable states that REPORTED_PREFIX may hold."""
 
@@ -230,8 +231,8 @@ class Confirmation:
                 await self._record_report(progress)
 
     def _is_reported(self, job: JobRecord) -> bool:
-        epoch, position = self._reported_positions.get(job.job_id, (None, ()))
-        return epoch == self._context.view.epoch and position >= _get_position(job)
+        session, position = self._reported_positions.get(job.job_id, (None, ()))
+        return session == self._context.view.session and position >= _get_position(job)
 
     def _get_uploads_key(self, job: JobRecord) -> tuple[int, ...]:
         return self._context.view.reset_count, *_count_upload_changes(job)
@@ -250,12 +251,15 @@ class Confirmation:
         key, reset_count = REPORTED_PREFIX + job.job_id, view.reset_count
         while not self._is_reported(job) and job.job_id in view.jobs and view.reset_count == reset_count:
             self._record_uploads(progress, is_reported=False)  # The transaction may succeed without a response.
-            epoch, conditions = view.epoch, {GENERATION_KEY: view.generation_revision, TOMBSTONE_PREFIX + job.job_id: 0}
+            session, conditions = (
+                view.session,
+                {GENERATION_KEY: view.generation_revision, TOMBSTONE_PREFIX + job.job_id: 0},
+            )
             stored, conditions[key] = await self._read_report(job.job_id)
             is_stored = isinstance(stored, JobRecord) and _get_position(stored) >= _get_position(job)
             # No view contains the key, so the transaction omits VERSION_KEY.
             if is_stored or await catalog.store.transact(conditions, {key: _append_checksum(encode_record(job))}):
-                self._reported_positions[job.job_id] = epoch, _get_position(job)
+                self._reported_positions[job.job_id] = session, _get_position(job)
                 if view.reset_count == reset_count:
                     self._record_uploads(progress)
                 return

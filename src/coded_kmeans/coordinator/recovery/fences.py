@@ -6,8 +6,7 @@ A worker with neither of the two is stale: the store contained each of its confi
 
 import functools
 import operator
-from collections.abc import Mapping
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -18,11 +17,9 @@ from coded_kmeans.api.records import CLUSTER_SCOPE, decode_record, format_genera
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.record_merge import Votes
 from coded_kmeans.coordinator.recovery.record_reader import RecordReader
-from coded_kmeans.coordinator.recovery.record_table import create_version
+from coded_kmeans.coordinator.recovery.record_table import RecordBitmaps, create_version
 from coded_kmeans.coordinator.state.catalog import Generation
 from coded_kmeans.coordinator.state.view import MetadataView
-
-RecordMasks: TypeAlias = Mapping[RecordVersion, int]
 
 
 class JobSummary(NamedTuple):
@@ -50,7 +47,7 @@ def create_generation_copy(view: MetadataView) -> GenerationCopy:
 class Fence(NamedTuple):
     record: GenerationCopy
     current_workers: int
-    """The mask of the workers that are not stale."""
+    """The bitmap of the workers that are not stale."""
 
     def _may_be_confirmed(self, scope: str, name: str, record_count: int) -> bool:
         _, kind, suffix = parse_object_name(name)
@@ -64,36 +61,36 @@ class Fence(NamedTuple):
             return job.is_sealed
         return kind != "tombstone" and suffix.partition("-")[0] in job.upload_ids
 
-    def remove_unconfirmed_records(self, context: Context, scope: str, masks: RecordMasks) -> RecordMasks:
-        """Return `masks` without the stale workers' records that the fence lacks, or that others have replaced."""
-        current = Votes({version: mask for version, mask in masks.items() if mask & self.current_workers}, {})
-        current_names = {version.name for version in current.masks}
+    def remove_unconfirmed_records(self, context: Context, scope: str, bitmaps: RecordBitmaps) -> RecordBitmaps:
+        """Return `bitmaps` without the stale workers' records that the fence lacks, or that others have replaced."""
+        current = Votes({version: bitmap for version, bitmap in bitmaps.items() if bitmap & self.current_workers})
+        current_names = {version.name for version in current.bitmaps}
         state_version = max((int(suffix) for suffix, _ in current.list_versions("job")), default=0)
-        kept, other_seal_holders = dict(current.masks), 0
-        for version in sorted(masks.keys() - kept.keys()):  # A seal precedes the commits.
+        kept, other_seal_replicas = dict(current.bitmaps), 0
+        for version in sorted(bitmaps.keys() - kept.keys()):  # A seal precedes the commits.
             _, kind, suffix = parse_object_name(version.name)
-            holders = masks[version] & ~(other_seal_holders if kind == "commit" else 0)
-            is_kept = self._may_be_confirmed(scope, version.name, len(masks))
+            replicas = bitmaps[version] & ~(other_seal_replicas if kind == "commit" else 0)
+            is_kept = self._may_be_confirmed(scope, version.name, len(bitmaps))
             if scope != CLUSTER_SCOPE:
                 is_kept &= version.name not in current_names and not (kind == "job" and int(suffix) < state_version)
                 # At most 2 S members are stale, unless more than S disks were rolled back.
-                is_kept |= max(context.count_members(holders)) >= context.read_quorum
-            if is_kept and holders:
-                kept[version] = holders
+                is_kept |= max(context.count_members(replicas)) >= context.read_quorum
+            if is_kept and replicas:
+                kept[version] = replicas
             elif (kind, suffix) == ("commit", "0"):
-                other_seal_holders |= holders
+                other_seal_replicas |= replicas
         return kept
 
 
-async def fetch_latest_fence(reader: RecordReader, masks: RecordMasks) -> Fence | None:
-    """`masks` has the holders of the cluster's records. Return None if none of those is a fence."""
+async def fetch_latest_fence(reader: RecordReader, bitmaps: RecordBitmaps) -> Fence | None:
+    """`bitmaps` has the replicas of the cluster's records. Return None if none of those is a fence."""
 
     async def fetch_generation(version: RecordVersion) -> GenerationCopy:
-        return decode_record(await reader.fetch_record(version, masks[version]), GenerationCopy)
+        return decode_record(await reader.fetch_record(version, bitmaps[version]), GenerationCopy)
 
-    votes = Votes(masks, {})
+    votes = Votes(bitmaps)
     numbers = {version: int(suffix) for suffix, version in votes.list_versions("generation")}
-    versions = sorted(numbers, key=lambda each: (numbers[each], masks[each].bit_count()), reverse=True)
+    versions = sorted(numbers, key=lambda each: (numbers[each], bitmaps[each].bit_count()), reverse=True)
     for version in versions:
         if (fence := await fetch_generation(version)).fence_count:
             break
@@ -102,11 +99,11 @@ async def fetch_latest_fence(reader: RecordReader, masks: RecordMasks) -> Fence 
     previous = create_version(
         format_generation_name(fence.number - 1), replace(fence, fence_id=fence.previous_fence_id)
     )
-    current_masks = (masks[each] for each in versions if each == previous or numbers[each] >= fence.number)
-    current_workers, spare_count = functools.reduce(operator.or_, current_masks), fence.spare_count or 0
+    current_bitmaps = (bitmaps[each] for each in versions if each == previous or numbers[each] >= fence.number)
+    current_workers, spare_count = functools.reduce(operator.or_, current_bitmaps), fence.spare_count or 0
     if any(int(suffix) < spare_count for suffix, _ in votes.list_versions("placement")):
         # Replaced workers can form a quorum that knows nothing of a confirmed replacement.
-        for version in [each for each in versions if not masks[each] & current_workers]:
+        for version in [each for each in versions if not bitmaps[each] & current_workers]:
             if (other := await fetch_generation(version)).fence_count and (other.spare_count or 0) < spare_count:
-                current_workers |= masks[version]
+                current_workers |= bitmaps[version]
     return Fence(fence, current_workers)

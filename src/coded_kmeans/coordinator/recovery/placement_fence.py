@@ -14,7 +14,7 @@ from coded_kmeans.mpc.runtime.messages import build_mask
 
 def _locate_record(context: Context, name: str, record: object) -> int:
     """Return the bitmap of the connected workers that hold `record`."""
-    return context.registry.record_masks.get(CLUSTER_SCOPE, {}).get(create_version(name, record), 0)
+    return context.registry.record_bitmaps.get(CLUSTER_SCOPE, {}).get(create_version(name, record), 0)
 
 
 def is_placement_fenced(context: Context, placement: Placement) -> bool:

@@ -34,21 +34,21 @@ def _may_have_taken_effect(context: Context, placement: Placement, lacking_worke
 
 
 def select_placement(
-    context: Context, latest_masks: Mapping[Placement, int], generation_masks: list[int], is_outdated: bool
+    context: Context, latest_bitmaps: Mapping[Placement, int], generation_bitmaps: list[int], is_outdated: bool
 ) -> Placement:
     """Return the last placement of the branch that may have taken effect.
 
-    Each bitmap has the workers whose latest placement or generation it is. `generation_masks` starts with the latest.
+    Each bitmap has the workers whose latest placement or generation it is. `generation_bitmaps` starts with the latest.
     With `is_outdated`, the workers know a later generation than the store.
     """
     stored = context.view.placement
     ranks: dict[Placement, tuple[bool, int, bool]] = {}
-    for placement in (*latest_masks, stored):
-        copies = sum(bitmap for each, bitmap in latest_masks.items() if _extends_placement(each, placement))
+    for placement in (*latest_bitmaps, stored):
+        copies = sum(bitmap for each, bitmap in latest_bitmaps.items() if _extends_placement(each, placement))
         is_stored = _extends_placement(stored, placement)
-        lacking_workers = sum(generation_masks) & ~copies  # An empty disk is no evidence.
+        lacking_workers = sum(generation_bitmaps) & ~copies  # An empty disk is no evidence.
         if (copies and _may_have_taken_effect(context, placement, lacking_workers)) or (is_stored and not is_outdated):
-            has_latest_generation = bool(copies & sum(generation_masks[:1]))
+            has_latest_generation = bool(copies & sum(generation_bitmaps[:1]))
             ranks[placement] = has_latest_generation, sum(context.count_members(copies, placement)), is_stored
     selected = Placement.create_initial(context.cluster)
     for placement in sorted(ranks, key=ranks.__getitem__, reverse=True):

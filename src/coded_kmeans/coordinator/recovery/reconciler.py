@@ -1,14 +1,15 @@
 """One reconciliation: merges the records of Q workers of each group into the store, and activates a new generation.
 
-Each step may be interrupted and repeated. A lease avoids duplicate work, and the generation's revision is the fence.
+Each step may be interrupted and repeated. A lease avoids duplicate work, and every write is conditional on the
+generation's revision.
 """
 
 import asyncio
 import contextlib
 import logging
 import secrets
-from collections.abc import Mapping
-from typing import cast
+from collections.abc import AsyncIterator, Mapping
+from typing import NamedTuple, cast
 
 from msgspec.structs import replace
 
@@ -18,10 +19,11 @@ from coded_kmeans.api.record_versions import RecordVersion
 from coded_kmeans.api.records import CLUSTER_SCOPE, decode_record, encode_record, format_ballot_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.confirmation import COPY_TIMEOUT_SECONDS
-from coded_kmeans.coordinator.recovery.fences import RecordMasks, fetch_latest_fence
-from coded_kmeans.coordinator.recovery.record_merge import JobMerge, Votes, Writes, merge_cluster
+from coded_kmeans.coordinator.recovery.fences import fetch_latest_fence
+from coded_kmeans.coordinator.recovery.machine import activate_generation
+from coded_kmeans.coordinator.recovery.record_merge import JobMerge, Votes, Writes, list_unconfirmed_keys, merge_cluster
 from coded_kmeans.coordinator.recovery.record_reader import RecordReader
-from coded_kmeans.coordinator.recovery.record_table import RecordTable
+from coded_kmeans.coordinator.recovery.record_table import RecordBitmaps, RecordTable
 from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import (
     GENERATION_KEY,
@@ -29,12 +31,12 @@ from coded_kmeans.coordinator.state.catalog import (
     PLACEMENT_KEY,
     RECONCILER_KEY,
     REPORTED_PREFIX,
-    TOMBSTONE_PREFIX,
     Generation,
     Placement,
     encode_records,
 )
 from coded_kmeans.coordinator.state.cluster.leases import LEASE_SECONDS, RENEWAL_SECONDS
+from coded_kmeans.coordinator.state.view import Session
 from coded_kmeans.coordinator.waiting import wait_until
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
@@ -42,8 +44,24 @@ from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 logger = logging.getLogger(__name__)
 
 
-def _restrict_masks(masks: RecordMasks, workers: int) -> RecordMasks:
-    return {version: mask & workers for version, mask in masks.items() if mask & workers}
+class _Evidence(NamedTuple):
+    previous: Generation
+    """The latest one in the store or on a reporting worker."""
+    ballot_number: int
+    """No generation that was ever written has a number above this plus 1."""
+    is_outdated: bool
+    """Whether the workers have continued without the store's content."""
+    trusted_workers: int
+    trusted_records: dict[str, RecordBitmaps]
+    accepted_records: dict[str, RecordBitmaps]
+    """Those of `trusted_records` that may have been confirmed, and all revocations."""
+
+
+def _restrict_records(records: Mapping[str, RecordBitmaps], workers: int) -> dict[str, RecordBitmaps]:
+    return {
+        scope: {version: bitmap & workers for version, bitmap in bitmaps.items() if bitmap & workers}
+        for scope, bitmaps in {CLUSTER_SCOPE: {}, **records}.items()
+    }
 
 
 class Reconciler:
@@ -53,22 +71,161 @@ class Reconciler:
         self._placements: dict[RecordVersion, Placement] = {}
         self.awaited_workers: list[int] = []
         """Those whose absence ended the latest reconciliation, although each group had a quorum."""
-        self.activation_epoch: object = None
-        """The view's epoch in which this coordinator last activated a generation."""
 
-    def _has_quorums(self, workers: int, placement: Placement | None = None) -> bool:
-        return min(self._context.count_members(workers, placement)) >= self._context.cluster.group.quorum
+    async def can_reconcile(self, reporting: int) -> bool:
+        """Return whether the bitmap has Q members of each group, in the store's placement or in one that may win."""
+        context = self._context
+        if context.contains_quorums(reporting):
+            return True
+        numbers = (number for number, _, workers in self._table.iterate_generations() if workers & reporting)
+        is_outdated = max(numbers, default=0) > context.view.generation.content_number
+        if is_outdated and context.contains_quorums(reporting, Placement.create_initial(context.cluster)):
+            return True
+        for version, difference in self._table.list_differences(CLUSTER_SCOPE).items():
+            workers = self._table.get_replicas(version) & reporting if is_outdated or difference != "superseded" else 0
+            if workers and parse_object_name(version.name)[1] == "placement":
+                if version not in self._placements:
+                    data = await self._reader.fetch_record(version, workers)
+                    self._placements[version] = decode_record(data, Placement)
+                if context.contains_quorums(reporting, self._placements[version]):
+                    return True
+        return False
+
+    async def reconcile_metadata(self, reporting: int) -> Session | None:
+        """Merge the records of the workers in the bitmap `reporting`. Return the session of the activation, if any."""
+        context, view = self._context, self._context.view
+        if not context.contains_quorums(reporting & ~self._reader.failed_workers):
+            self._reader.failed_workers = 0
+        reporting &= ~self._reader.failed_workers
+        # A worker that disconnects later has still reported these records.
+        records, connected = (
+            _restrict_records(context.registry.record_bitmaps, reporting),
+            context.find_reportable_workers(),
+        )
+        generation = replace(view.generation, generation_id=view.generation.generation_id or secrets.token_hex(8))
+        async with self._acquire_lease(generation, view.generation_revision) as revision:
+            if not revision:
+                return None
+            evidence = await self._evaluate_reports(records, reporting, generation)
+            if not await self._merge_cluster(evidence, reporting, revision):
+                return None
+            # An absent spare stays trusted: it may hold a replacement that the reporting workers have missed.
+            trusted = evidence.trusted_workers | build_mask(view.placement.spare_workers) & ~connected
+            trusted &= ~await self._find_outvoted_workers(evidence, await self._merge_jobs(evidence, revision))
+            await self._store_ballot(evidence.ballot_number)
+            session, unverified = view.session, ~trusted & (1 << len(context.cluster.worker_addresses)) - 1
+            generation = replace(generation, cluster_id=context.cluster.cluster_id)
+            writes: Writes = dict.fromkeys(each.key for each in await context.catalog.store.get_range(REPORTED_PREFIX))
+            await self._apply_writes(writes, revision)
+            writes = create_entry(context, None, "reconcile", generation_id=generation.generation_id)
+            generation = activate_generation(generation, evidence.ballot_number, unverified)
+            await self._apply_writes({GENERATION_KEY: generation, **writes}, revision)
+            logger.info("cluster generation %s is active", generation.generation_id)
+            return session
+
+    @contextlib.asynccontextmanager
+    async def _acquire_lease(self, generation: Generation, revision: int) -> AsyncIterator[int | None]:
+        """Write `generation` in place of that at `revision`. Yield its revision, or None after a conflict."""
+        catalog, index = self._context.catalog, self._context.index
+        owner, owner_revision = await catalog.read(RECONCILER_KEY, int)
+        if owner not in (None, index):
+            yield None
+            return
+        lease = await catalog.store.grant_lease(LEASE_SECONDS)
+        renewal = asyncio.create_task(self._renew_lease(lease))
+        try:
+            conditions = {GENERATION_KEY: revision}
+            is_owner = await catalog.write(
+                {**conditions, RECONCILER_KEY: owner_revision}, {RECONCILER_KEY: index}, lease
+            )
+            yield is_owner and await catalog.write(conditions, {GENERATION_KEY: generation})
+        finally:
+            renewal.cancel()
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                await asyncio.wait_for(catalog.store.revoke_lease(lease), RENEWAL_SECONDS)
+
+    async def _renew_lease(self, lease: int) -> None:
+        while True:
+            await asyncio.sleep(RENEWAL_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                await self._context.catalog.store.renew_lease(lease)
+
+    async def _apply_writes(self, writes: Writes, revision: int) -> None:
+        if not await self._context.catalog.write_in_chunks({GENERATION_KEY: revision}, encode_records(writes)):
+            raise UnavailableError("the metadata changed during the reconciliation")
+
+    async def _evaluate_reports(
+        self, records: Mapping[str, RecordBitmaps], reporting: int, stored: Generation
+    ) -> _Evidence:
+        context, bitmaps, previous, trusted = self._context, records[CLUSTER_SCOPE], stored, reporting
+        votes = Votes(bitmaps)
+        if generations := votes.select_versions("generation"):
+            number = max(generations, key=int)
+            if int(number) >= stored.number:
+                workers = bitmaps[generations[number]]
+                previous = decode_record(await self._reader.fetch_record(generations[number], workers), Generation)
+                if context.contains_quorums(workers):  # Another member's volume may predate that generation.
+                    trusted &= workers | build_mask(context.view.placement.spare_workers)
+        trusted &= self._table.get_trusted_workers(previous)
+        trusted_records = _restrict_records(records, trusted)
+        accepted = dict(trusted_records)
+        if fence := await fetch_latest_fence(self._reader, bitmaps):
+            accepted = {
+                scope: fence.remove_unconfirmed_records(context, scope, each) for scope, each in accepted.items()
+            }
+        # A revocation applies even if it was never confirmed, so it needs no trusted worker.
+        revocations = {each: bitmaps[each] for _, each in votes.list_versions("revocation")}
+        accepted[CLUSTER_SCOPE] = {**accepted[CLUSTER_SCOPE], **revocations}
+        if stored_number := stored.content_number:
+            has_other_fence = stored_number == previous.number and stored.fence_id != previous.fence_id
+            is_outdated = stored_number < previous.number or has_other_fence
+        else:
+            is_outdated = fence is not None or self._has_later_records(trusted_records)
+        ballot_number = max([previous.number, *map(int, votes.select_versions("ballot"))])
+        return _Evidence(previous, ballot_number, is_outdated, trusted, trusted_records, accepted)
+
+    def _has_later_records(self, records: Mapping[str, RecordBitmaps]) -> bool:
+        """Return whether 2 S + 1 members of a group hold a record of a job that the store lacks.
+
+        A release before 0.4.0 sent all pending records together. So the store that sent it lacked whatever they lack.
+        """
+        return any(
+            self._table.is_divergent(job_id, [version])
+            for job_id in records.keys() - {CLUSTER_SCOPE}
+            for version, workers in records[job_id].items()
+            if max(self._context.count_members(workers)) >= self._context.read_quorum
+        )
+
+    async def _merge_cluster(self, evidence: _Evidence, reporting: int, revision: int) -> bool:
+        """Return False if the quorums must be counted in a new placement."""
+        context, view = self._context, self._context.view
+        view.invalidate(view.stored_jobs)
+        await view.refresh()
+        placement = view.placement
+        votes = Votes(evidence.accepted_records[CLUSTER_SCOPE], self._table.get_records(CLUSTER_SCOPE))
+        writes = await merge_cluster(context, votes, self._reader, evidence.is_outdated)
+        merged_placement = cast(Placement, writes.get(PLACEMENT_KEY, placement))
+        if not (context.contains_quorums(reporting) or context.contains_quorums(reporting, merged_placement)):
+            raise UnavailableError("too few members of the latest trusted placement have reported")
+        await self._apply_writes(writes, revision)
+        await view.refresh()
+        if view.placement != placement:
+            return False
+        self.awaited_workers = self._list_awaited_workers(reporting, placement, evidence.previous)
+        if self.awaited_workers:
+            raise UnavailableError(f"workers {self.awaited_workers} may hold a later placement")
+        return True
 
     def _list_awaited_workers(self, reporting: int, placement: Placement, generation: Generation) -> list[int]:
         """Return the absent spares and members if they and S emptied workers could have confirmed a later placement.
 
         Only a replacement of release 0.4.0, which had no fence, can be unknown to a quorum of the earlier members.
         """
-        if generation.has_placement_fences:
+        if generation.has_placement_fences or not any(self._table.iterate_generations()):
             return []
         cluster, empty_workers = self._context.cluster, reporting
-        for _, _, holders in self._table.iterate_generations():
-            empty_workers &= ~holders
+        for _, _, workers in self._table.iterate_generations():
+            empty_workers &= ~workers
         spares = build_mask(placement.spare_workers) & ~build_mask(generation.revoked_spares)
         for members in placement.groups:
             workers = build_mask(members) | spares
@@ -77,214 +234,55 @@ class Reconciler:
                 return list(iterate_mask(absent))
         return []
 
-    async def can_reconcile(self, reporting: int) -> bool:
-        """Return whether the mask has Q members of each group, in the store's placement or in one that may win."""
-        if self._has_quorums(reporting):
-            return True
-        numbers = (number for number, _, holders in self._table.iterate_generations() if holders & reporting)
-        is_outdated = max(numbers, default=0) > self._context.view.generation.content_number
-        if is_outdated and self._has_quorums(reporting, Placement.create_initial(self._context.cluster)):
-            return True
-        for version, difference in self._table.list_differences(CLUSTER_SCOPE).items():
-            holders = self._table.get_holders(version) & reporting if is_outdated or difference != "superseded" else 0
-            if holders and parse_object_name(version.name)[1] == "placement":
-                if version not in self._placements:
-                    data = await self._reader.fetch_record(version, holders)
-                    self._placements[version] = decode_record(data, Placement)
-                if self._has_quorums(reporting, self._placements[version]):
-                    return True
-        return False
+    async def _merge_jobs(self, evidence: _Evidence, revision: int) -> Writes:
+        """Return the merged JobRecords by job id."""
+        context, table, view, records = self._context, self._table, self._context.view, evidence.accepted_records
+        if evidence.is_outdated or not view.generation.content_number:
+            await self._apply_writes(
+                dict.fromkeys(list_unconfirmed_keys(view, records, evidence.is_outdated)), revision
+            )
+            await view.refresh()
+        merged_jobs: Writes = {}
+        for job_id in sorted(records.keys() - {CLUSTER_SCOPE}):
+            if table.is_divergent(job_id, records[job_id]):
+                merge = JobMerge(context, job_id, Votes(records[job_id], table.get_records(job_id)), self._reader)
+                await self._apply_writes(writes := await merge.compute_writes(), revision)
+                merged_jobs[job_id] = writes[JOB_PREFIX + job_id]
+                logger.info("job %s: recovered from the workers' records", job_id)
+        return merged_jobs
 
-    async def reconcile_metadata(self, reporting: int) -> None:
-        """`reporting` is the mask of the workers that have reported since the view's generation began."""
-        context, catalog, view = self._context, self._context.catalog, self._context.view
-        if not self._has_quorums(reporting & ~self._reader.failed_workers):
-            self._reader.failed_workers = 0
-        reporting &= ~self._reader.failed_workers
-        # A worker that disconnects later has still reported these records.
-        masks = {scope: dict(each) for scope, each in context.registry.record_masks.items()}
-        connected = build_mask(context.registry.links) & ~context.get_unread_record_mask()
-        generations = [each for each in self._table.iterate_generations() if each[2] & reporting]
-        generation, revision = view.generation, view.generation_revision
-        if (await catalog.read(RECONCILER_KEY, int))[0] not in (None, context.index):
-            return
-        generation = replace(generation, generation_id=generation.generation_id or secrets.token_hex(8))
-        lease = await catalog.store.grant_lease(LEASE_SECONDS)
-        renewal = asyncio.create_task(self._renew_lease(lease))
-        try:
-            owner, owner_revision = await catalog.read(RECONCILER_KEY, int)
-            conditions = {GENERATION_KEY: revision, RECONCILER_KEY: owner_revision if owner == context.index else 0}
-            if not await catalog.write(conditions, {RECONCILER_KEY: context.index}, lease):
-                return
-            if not (fence := await catalog.write({GENERATION_KEY: revision}, {GENERATION_KEY: generation})):
-                return
-            previous, current_workers = generation, -1
-            if generations:
-                number, version, holders = max(generations, key=lambda each: (each[0], each[2].bit_count()))
-                if number >= generation.number:
-                    previous = decode_record(await self._reader.fetch_record(version, holders & reporting), Generation)
-                    if self._has_quorums(holders & reporting):  # Another member's volume may predate that generation.
-                        current_workers = holders | build_mask(view.placement.spare_workers)
-            trusted = reporting & current_workers & self._table.get_trusted_workers(previous)
-            votes = {scope: _restrict_masks(each, trusted) for scope, each in masks.items()}
-            accepted, cluster_masks = dict(votes), _restrict_masks(masks.get(CLUSTER_SCOPE, {}), reporting)
-            if latest_fence := await fetch_latest_fence(self._reader, cluster_masks):
-                for scope, each in votes.items():
-                    accepted[scope] = latest_fence.remove_unconfirmed_records(context, scope, each)
-            # A revocation applies even if it was never confirmed, so it needs no trusted worker.
-            revocations = {
-                each: cluster_masks[each] for _, each in Votes(cluster_masks, {}).list_versions("revocation")
-            }
-            accepted[CLUSTER_SCOPE] = {**accepted.get(CLUSTER_SCOPE, {}), **revocations}
-            if stored_number := generation.content_number:
-                has_other_fence = stored_number == previous.number and generation.fence_id != previous.fence_id
-                is_outdated = stored_number < previous.number or has_other_fence
-            else:
-                is_outdated = latest_fence is not None or self._has_later_records(votes)
-            merged_jobs = await self._merge_records(accepted, reporting, fence, is_outdated, previous)
-            if merged_jobs is not None:
-                # An absent spare stays trusted: it may hold a replacement that the reporting workers have missed.
-                trusted |= build_mask(view.placement.spare_workers) & ~connected
-                trusted &= ~await self._find_outvoted_workers(merged_jobs, votes.get(CLUSTER_SCOPE, {}))
-                for scope, each in votes.items():
-                    for version in each.keys() - accepted[scope].keys():
-                        trusted &= ~each[version] if self._table.is_divergent(scope, [version]) else -1
-                generation = replace(generation, fence_count=0, spare_count=None, snapshot_number=None)
-                generation = replace(generation, has_placement_fences=True)
-                ballots = Votes(cluster_masks, {}).list_versions("ballot")
-                await self._store_ballot(number := max([previous.number, *(int(suffix) for suffix, _ in ballots)]))
-                await self._activate_generation(replace(generation, number=number + 1), trusted, fence)
-        finally:
-            renewal.cancel()
-            with contextlib.suppress(UnavailableError, TimeoutError):
-                await asyncio.wait_for(catalog.store.revoke_lease(lease), RENEWAL_SECONDS)
+    async def _find_outvoted_workers(self, evidence: _Evidence, merged_jobs: Writes) -> int:
+        """Return the workers with a record that the merge has rejected. Any other difference remains evidence."""
+        view, table, workers = self._context.view, self._table, 0
+        view.invalidate(merged_jobs)
+        await view.refresh()
+        for job_id, bitmap in table.find_divergent_scopes(workers=-1).items():
+            if (progress := view.stored_jobs.get(job_id)) and progress.job == merged_jobs.get(job_id):
+                workers |= bitmap
+        for version, difference in table.list_differences(CLUSTER_SCOPE).items():
+            is_rejected = difference == "missing" and version in evidence.trusted_records[CLUSTER_SCOPE]
+            if (is_rejected or difference == "conflicting") and parse_object_name(version.name)[1] == "placement":
+                workers |= table.get_replicas(version)
+        for scope, bitmaps in evidence.trusted_records.items():
+            for version in bitmaps.keys() - evidence.accepted_records[scope].keys():
+                workers |= bitmaps[version] if table.is_divergent(scope, [version]) else 0
+        return workers
 
     async def _store_ballot(self, number: int) -> None:
         """Raise UnavailableError unless Q workers of each group hold generation `number`, or a ballot for it.
 
         As with a fence, no activation that is lost can then exceed the next one. A ballot makes no worker trusted.
         """
-        registry, ballot = self._context.registry, RecordVersion(format_ballot_name(number), "")
+        ballot = RecordVersion(format_ballot_name(number), "")
 
         def has_copies() -> bool:
-            holders = self._table.get_holders(ballot)
-            for each_number, _, each_holders in self._table.iterate_generations():
-                holders |= each_holders if each_number == number else 0
-            return self._has_quorums(holders)
+            workers = self._table.get_replicas(ballot)
+            for each_number, _, each_workers in self._table.iterate_generations():
+                workers |= each_workers if each_number == number else 0
+            return self._context.contains_quorums(workers)
 
         if number and not has_copies():
-            for link in registry.links.values():
+            for link in self._context.registry.links.values():
                 link.send_record(StoreRecord(ballot.name, number), encode_record(True))
             if not await wait_until(has_copies, COPY_TIMEOUT_SECONDS):
                 raise UnavailableError(f"too few workers have stored record {ballot.name} for the reconciliation")
-
-    def _has_later_records(self, masks: Mapping[str, RecordMasks]) -> bool:
-        """Return whether 2 S + 1 members of a group hold a record of a job that the store lacks.
-
-        A release before 0.4.0 sent all pending records together. So the store that sent it lacked whatever they lack.
-        """
-        context = self._context
-        return any(
-            self._table.is_divergent(job_id, [version])
-            for job_id in masks.keys() - {CLUSTER_SCOPE}
-            for version, holders in masks[job_id].items()
-            if max(context.count_members(holders)) >= context.read_quorum
-        )
-
-    async def _renew_lease(self, lease: int) -> None:
-        while True:
-            await asyncio.sleep(RENEWAL_SECONDS)
-            with contextlib.suppress(UnavailableError):
-                await self._context.catalog.store.renew_lease(lease)
-
-    async def _apply_writes(self, writes: Writes, fence: int) -> None:
-        if not await self._context.catalog.write_in_chunks({GENERATION_KEY: fence}, encode_records(writes)):
-            raise UnavailableError("the metadata changed during the reconciliation")
-
-    async def _merge_records(
-        self,
-        masks: Mapping[str, Mapping[RecordVersion, int]],
-        reporting: int,
-        fence: int,
-        is_outdated: bool,
-        previous: Generation,
-    ) -> Writes | None:
-        """Return the merged JobRecords by job id, or None if the quorums must be counted in a new placement."""
-        context, table, view = self._context, self._table, self._context.view
-        view.invalidate(view.stored_jobs)
-        await view.refresh()
-        placement, votes = view.placement, Votes(masks.get(CLUSTER_SCOPE, {}), table.get_records(CLUSTER_SCOPE))
-        writes = await merge_cluster(context, votes, self._reader, is_outdated)
-        merged_placement = cast(Placement, writes.get(PLACEMENT_KEY, placement))
-        if not (self._has_quorums(reporting) or self._has_quorums(reporting, merged_placement)):
-            raise UnavailableError("too few members of the latest trusted placement have reported")
-        await self._apply_writes(writes, fence)
-        await view.refresh()
-        if view.placement != placement:
-            return None
-        is_new_cluster = not any(self._table.iterate_generations())
-        self.awaited_workers = [] if is_new_cluster else self._list_awaited_workers(reporting, placement, previous)
-        if self.awaited_workers:
-            raise UnavailableError(f"workers {self.awaited_workers} may hold a later placement")
-        if is_outdated or not view.generation.content_number:
-            await self._remove_unconfirmed_jobs(masks, fence, is_outdated)
-        merged_jobs: Writes = {}
-        for job_id in sorted(masks.keys() - {CLUSTER_SCOPE}):
-            if table.is_divergent(job_id, masks[job_id].keys()):
-                merge = JobMerge(context, job_id, Votes(masks[job_id], table.get_records(job_id)), self._reader)
-                await self._apply_writes(writes := await merge.compute_writes(), fence)
-                merged_jobs[job_id] = writes[JOB_PREFIX + job_id]
-                logger.info("job %s: recovered from the workers' records", job_id)
-        return merged_jobs
-
-    async def _remove_unconfirmed_jobs(self, masks: Mapping[str, RecordMasks], fence: int, is_outdated: bool) -> None:
-        """Remove the jobs and tombstones that are ahead of every worker, so that the merge recovers those jobs.
-
-        With `is_outdated`, the workers know a later generation, in which a change may have been confirmed without them.
-        Otherwise the store has no generation number, so a repeated receipt left no record. That concerns only
-        deletions and withdrawals.
-        """
-        view = self._context.view
-        keys = [
-            JOB_PREFIX + job_id
-            for job_id, each in view.stored_jobs.items()
-            if is_outdated and not (each.manifests or masks.get(job_id))
-        ]
-        for job_id in sorted(masks.keys() - {CLUSTER_SCOPE}):
-            votes, progress = Votes(masks[job_id], {}), view.stored_jobs.get(job_id)
-            state_versions = [int(suffix) for suffix, _ in votes.list_versions("job")]
-            has_seal = "0" in votes.select_versions("commit")
-            if job_id in view.tombstones and (state_versions or has_seal) and not votes.list_versions("tombstone"):
-                keys.append(TOMBSTONE_PREFIX + job_id)
-            elif progress and state_versions and (job := progress.job).state != "succeeded":
-                is_ahead = job.state_version > max(state_versions) or (job.sealed_at is not None and not has_seal)
-                removes_upload = not job.withdrawn_ids.isdisjoint(votes.select_versions("manifest"))
-                keys += [JOB_PREFIX + job_id] if is_ahead and (is_outdated or removes_upload) else []
-        await self._apply_writes(dict.fromkeys(keys), fence)
-        await view.refresh()
-
-    async def _find_outvoted_workers(self, merged_jobs: Writes, cluster_votes: Mapping[RecordVersion, int]) -> int:
-        """Return the holders of the records that the merge has rejected. Any other difference remains evidence."""
-        view, workers = self._context.view, 0
-        view.invalidate(merged_jobs)
-        await view.refresh()
-        for job_id, holders in self._table.find_divergent_scopes(workers=-1).items():
-            if (progress := view.stored_jobs.get(job_id)) and progress.job == merged_jobs.get(job_id):
-                workers |= holders
-        for version, difference in self._table.list_differences(CLUSTER_SCOPE).items():
-            is_rejected = difference == "conflicting" or (difference == "missing" and version in cluster_votes)
-            if is_rejected and parse_object_name(version.name)[1] == "placement":
-                workers |= self._table.get_holders(version)
-        return workers
-
-    async def _activate_generation(self, generation: Generation, trusted: int, fence: int) -> None:
-        context, epoch = self._context, self._context.view.epoch
-        unverified = tuple(index for index in range(len(context.cluster.worker_addresses)) if not trusted >> index & 1)
-        writes: Writes = dict.fromkeys(each.key for each in await context.catalog.store.get_range(REPORTED_PREFIX))
-        await self._apply_writes(writes, fence)
-        entry = create_entry(context, None, "reconcile", generation_id=generation.generation_id)
-        cluster_id = context.cluster.cluster_id
-        generation = replace(generation, state="active", unverified_workers=unverified, cluster_id=cluster_id)
-        await self._apply_writes({GENERATION_KEY: generation, **entry}, fence)
-        self.activation_epoch = epoch
-        logger.info("cluster generation %s is active", generation.generation_id)

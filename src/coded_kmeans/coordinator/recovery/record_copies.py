@@ -5,7 +5,7 @@ import weakref
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from coded_kmeans.api.control import StoreRecord
+from coded_kmeans.api.control import DeleteObjects, StoreRecord
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.record_versions import RecordVersion, get_record_scope
 from coded_kmeans.api.records import CLUSTER_SCOPE, Commit, Manifest, Seal, encode_record
@@ -53,14 +53,14 @@ class RecordPublisher:
 
     def _get_counted_workers(self) -> int:
         """A reconciliation finds and trusts a worker's copy through the latest placement and generation."""
-        workers = self._get_cluster_record_holders("placement", "generation")
+        workers = self._get_cluster_record_replicas("placement", "generation")
         return workers & ~build_mask(self._context.view.generation.unverified_workers)
 
-    def _get_cluster_record_holders(self, *kinds: str) -> int:
+    def _get_cluster_record_replicas(self, *kinds: str) -> int:
         workers = -1
         for version in self.table.get_records(CLUSTER_SCOPE):
             if parse_object_name(version.name)[1] in kinds:
-                workers &= self.table.get_holders(version)
+                workers &= self.table.get_replicas(version)
         return workers
 
     def count_copies(self, scope: str, records: ExpectedRecords) -> int:
@@ -70,7 +70,7 @@ class RecordPublisher:
         if pending := self.list_pending_versions(scope, records):
             workers = self._get_counted_workers()
             for version in pending:
-                count = min(context.count_members(self.table.get_holders(version) & workers))
+                count = min(context.count_members(self.table.get_replicas(version) & workers))
                 if (count := max(count, copies.copy_counts.pop(version, 0))) >= quorum:
                     copies.durable_versions.add(version)
                 else:
@@ -93,35 +93,35 @@ class RecordPublisher:
     def has_durable_records(self, job_id: str) -> bool:
         """Return whether Q workers of each group hold every record of the job now, and none holds a later one."""
         context, workers = self._context, ~build_mask(self._context.view.generation.unverified_workers)
-        masks = context.registry.record_masks.get(job_id, {})
+        bitmaps = context.registry.record_bitmaps.get(job_id, {})
         for version in self.table.get_records(job_id):
-            workers &= masks.get(version, 0)
-        return min(context.count_members(workers)) >= context.cluster.group.quorum and self.table.is_consistent(job_id)
+            workers &= bitmaps.get(version, 0)
+        return context.contains_quorums(workers) and self.table.is_consistent(job_id)
 
     def _send_records(self, workers: int, records: ExpectedRecords, versions: Iterable[RecordVersion]) -> bool:
-        """Send the `versions` that the workers in the mask lack. Return whether any worker lacks one."""
+        """Send the `versions` that the workers in the bitmap lack. Return whether any worker lacks one."""
         context, now, is_incomplete = self._context, self._loop.time(), False
-        seal_holders: int | None = None
-        generation_holders = self._get_cluster_record_holders("generation")
+        seal_replicas: int | None = None
+        generation_replicas = self._get_cluster_record_replicas("generation")
         for version in versions:
             name, record, payload = version.name, records[version], b""
-            receivers, is_generation = workers & ~self.table.get_holders(version), isinstance(record, Generation)
+            receivers, is_generation = workers & ~self.table.get_replicas(version), isinstance(record, Generation)
             is_incomplete |= bool(receivers)
             if receivers and parse_object_name(name)[1] != "revocation":
                 receivers &= ~build_mask(context.view.generation.unverified_workers)
             if receivers and get_record_scope(name) != CLUSTER_SCOPE:
-                receivers &= generation_holders  # After a rollback, a number that no worker holds is used again.
+                receivers &= generation_replicas  # After a rollback, a number that no worker holds is used again.
             if receivers and isinstance(record, Placement):
                 receivers &= find_placement_receivers(context, record)
             if receivers and is_generation:  # It makes a reconciliation trust the other copies.
-                receivers &= self._get_cluster_record_holders("placement")
-                for holders in self.table.find_divergent_scopes().values():
-                    receivers &= ~holders
+                receivers &= self._get_cluster_record_replicas("placement")
+                for replicas in self.table.find_divergent_scopes().values():
+                    receivers &= ~replicas
             if receivers and isinstance(record, Commit):  # A commit must never lie beside another seal.
-                if seal_holders is None:
+                if seal_replicas is None:
                     seal = next(each for each in records if isinstance(records[each], Seal))
-                    seal_holders = self.table.get_holders(seal)
-                receivers &= seal_holders
+                    seal_replicas = self.table.get_replicas(seal)
+                receivers &= seal_replicas
             for link in map(context.registry.links.__getitem__, iterate_mask(receivers)):
                 times, count = self._resend_times.setdefault(link, {}), link.digest_message_count
                 key = f"{name}:{count}" if is_generation else name  # A generation with an earlier count is ignored.
@@ -140,7 +140,7 @@ class RecordPublisher:
             self._send_records(workers, records, filter(pending.__contains__, records))
 
     def publish_records(self, workers: int, scopes: Iterable[str]) -> None:
-        """Send the records that the workers in the mask `workers` lack, and count the copies."""
+        """Send the records that the workers in the bitmap `workers` lack, and count the copies."""
         registry, now = self._context.registry, self._loop.time()
         for link, times in self._resend_times.items():
             for name in [name for name, time in times.items() if time <= now or name in link.record_digests]:
@@ -156,3 +156,16 @@ class RecordPublisher:
                 copies.next_scan_time = now + SCAN_SECONDS_PER_RECORD * len(records)
                 copies.complete_state = None if self._send_records(workers, records, records) else state
             self.count_copies(scope, records)
+
+    def may_release_objects(self) -> bool:
+        """A store of an earlier generation may have a tombstone that was never confirmed."""
+        is_active = self._context.view.generation.state == "active"
+        return is_active and CLUSTER_SCOPE not in self.table.find_divergent_scopes()
+
+    def release_objects(self, workers: int, names: set[str], deleted_job_ids: tuple[str, ...]) -> None:
+        """Delete `names` on `workers`. A worker refuses that once it knows a later generation."""
+        context, generations = self._context, list(self.table.iterate_generations())
+        for index in iterate_mask(workers):  # After a rollback, a number that the worker lacks may be used again.
+            number = max((each for each, _, bitmap in generations if bitmap >> index & 1), default=0)
+            message = DeleteObjects([], deleted_job_ids, generation_number=min(number, context.view.generation.number))
+            context.registry.links[index].delete_objects("released", names, message)

@@ -4,7 +4,7 @@ Of two records that contradict each other, the one on more workers wins. The sto
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from typing import TypeAlias
 
 from msgspec.structs import replace
@@ -18,11 +18,11 @@ from coded_kmeans.api.record_versions import (
     create_seal,
     extends_job,
 )
-from coded_kmeans.api.records import Commit, JobRecord, Manifest, Seal, Withdrawal, decode_record
+from coded_kmeans.api.records import CLUSTER_SCOPE, Commit, JobRecord, Manifest, Seal, Withdrawal, decode_record
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.placement_merge import select_placement
 from coded_kmeans.coordinator.recovery.record_reader import RecordReader
-from coded_kmeans.coordinator.recovery.record_table import ExpectedRecords
+from coded_kmeans.coordinator.recovery.record_table import RecordBitmaps
 from coded_kmeans.coordinator.state.catalog import (
     JOB_PREFIX,
     PLACEMENT_KEY,
@@ -36,6 +36,7 @@ from coded_kmeans.coordinator.state.catalog import (
 )
 from coded_kmeans.coordinator.state.cluster.suspects import format_suspect_key
 from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging
+from coded_kmeans.coordinator.state.view import MetadataView
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask
 
@@ -44,43 +45,66 @@ Writes: TypeAlias = dict[str, object | None]
 
 
 class Votes:
-    """The holders of the records of one scope. `expected` has the store's versions."""
+    """The replicas of the records of one scope. `expected` has the store's versions."""
 
-    def __init__(self, masks: Mapping[RecordVersion, int], expected: ExpectedRecords) -> None:
-        self.masks, self._expected = masks, expected
+    def __init__(self, bitmaps: RecordBitmaps, expected: Container[RecordVersion] = ()) -> None:
+        self.bitmaps, self._expected = bitmaps, expected
 
     def list_versions(self, kind: str) -> list[tuple[str, RecordVersion]]:
         """Return the suffix and the version of each record of `kind`."""
-        parts = ((parse_object_name(version.name), version) for version in sorted(self.masks))
+        parts = ((parse_object_name(version.name), version) for version in sorted(self.bitmaps))
         return [(suffix, version) for (_, each_kind, suffix), version in parts if each_kind == kind]
 
     def select_versions(self, kind: str, workers: int = -1) -> dict[str, RecordVersion]:
-        """Return by suffix the version that most of the workers in the mask hold."""
-        versions = [each for each in self.list_versions(kind) if self.masks[each[1]] & workers]
-        versions.sort(key=lambda each: ((self.masks[each[1]] & workers).bit_count(), each[1] in self._expected))
+        """Return by suffix the version that most of the workers in the bitmap hold."""
+        versions = [each for each in self.list_versions(kind) if self.bitmaps[each[1]] & workers]
+        versions.sort(key=lambda each: ((self.bitmaps[each[1]] & workers).bit_count(), each[1] in self._expected))
         return dict(versions)
 
-    def get_latest_masks(self, kind: str) -> dict[RecordVersion, int]:
+    def get_latest_bitmaps(self, kind: str) -> dict[RecordVersion, int]:
         """Return the workers whose latest record of `kind` each version is, starting with the latest version."""
-        masks, seen, sign = {}, 0, 1 if kind == "placement" else -1  # A placement's suffix is its spare count.
+        bitmaps, seen, sign = {}, 0, 1 if kind == "placement" else -1  # A placement's suffix is its spare count.
         for _, version in sorted(self.list_versions(kind), key=lambda each: sign * int(each[0])):
-            if mask := self.masks[version] & ~seen:
-                masks[version], seen = mask, seen | mask
-        return masks
+            if bitmap := self.bitmaps[version] & ~seen:
+                bitmaps[version], seen = bitmap, seen | bitmap
+        return bitmaps
 
 
 async def merge_cluster(context: Context, votes: Votes, reader: RecordReader, is_outdated: bool) -> Writes:
     writes: Writes = {REVOCATION_PREFIX + each: True for each in votes.select_versions("revocation")}
     for each in sorted(votes.select_versions("readmission").keys() - set(context.view.readmission_ids)):
         writes |= {format_suspect_key(int(each.partition("-")[0])): None, READMISSION_PREFIX + each: True}
-    masks = votes.get_latest_masks("placement")
+    bitmaps = votes.get_latest_bitmaps("placement")
     placements: Counter[Placement] = Counter()
-    for data, mask in zip(await reader.fetch_records(list(masks), votes.masks), masks.values(), strict=True):
-        placements[decode_record(data, Placement)] |= mask
-    placement = select_placement(context, placements, list(votes.get_latest_masks("generation").values()), is_outdated)
+    for data, bitmap in zip(await reader.fetch_records(list(bitmaps), votes.bitmaps), bitmaps.values(), strict=True):
+        placements[decode_record(data, Placement)] |= bitmap
+    placement = select_placement(
+        context, placements, list(votes.get_latest_bitmaps("generation").values()), is_outdated
+    )
     if placement != context.view.placement:
         writes[PLACEMENT_KEY] = placement
     return writes
+
+
+def list_unconfirmed_keys(view: MetadataView, records: Mapping[str, RecordBitmaps], is_outdated: bool) -> list[str]:
+    """Return the keys of the jobs and tombstones that are ahead of every worker. The merge then recovers those jobs.
+
+    With `is_outdated`, the workers have continued without the store's content. Otherwise a release before 0.4.0 wrote
+    it. Such a release repeated receipts without a record, so only deletions and withdrawals are rejected.
+    """
+    jobs = view.stored_jobs.items() if is_outdated else ()
+    keys = [JOB_PREFIX + job_id for job_id, each in jobs if not (each.manifests or records.get(job_id))]
+    for job_id in sorted(records.keys() - {CLUSTER_SCOPE}):
+        votes, progress = Votes(records[job_id]), view.stored_jobs.get(job_id)
+        state_versions = [int(suffix) for suffix, _ in votes.list_versions("job")]
+        has_seal = "0" in votes.select_versions("commit")
+        if job_id in view.tombstones and (state_versions or has_seal) and not votes.list_versions("tombstone"):
+            keys.append(TOMBSTONE_PREFIX + job_id)
+        elif progress and state_versions and (job := progress.job).state != "succeeded":
+            is_ahead = job.state_version > max(state_versions) or (job.sealed_at is not None and not has_seal)
+            removes_upload = not job.withdrawn_ids.isdisjoint(votes.select_versions("manifest"))
+            keys += [JOB_PREFIX + job_id] if is_ahead and (is_outdated or removes_upload) else []
+    return keys
 
 
 def _remove_superseded(job: JobRecord, manifests: list[Manifest]) -> tuple[JobRecord, tuple[Manifest, ...]]:
@@ -109,8 +133,8 @@ class JobMerge:
         if self._votes.list_versions("tombstone"):
             writes = await self._list_deletions("")
             return writes | {TOMBSTONE_PREFIX + job_id: context.get_time(), JOB_PREFIX + job_id: None}
-        latest, holders = await self._select_job()
-        seal, voters = await self._select_seal(latest, holders)
+        latest, replicas = await self._select_job()
+        seal, voters = await self._select_seal(latest, replicas)
         stored = self._stored_seal
         is_seal_stored = bool(seal and stored and compute_record_digest(seal) == compute_record_digest(stored))
         if seal:
@@ -139,11 +163,11 @@ class JobMerge:
             each for suffix, each in self._votes.list_versions("staging") if suffix.split("-")[0] not in ended_ids
         ]
         copies = [
-            decode_record(each, Staging) for each in await self._reader.fetch_records(versions, self._votes.masks)
+            decode_record(each, Staging) for each in await self._reader.fetch_records(versions, self._votes.bitmaps)
         ]
 
         context = self._context
-        if copies and min(context.count_members(build_mask(context.registry.links))) < context.cluster.group.quorum:
+        if copies and not context.contains_quorums(build_mask(context.registry.links)):
             raise UnavailableError("workers that may hold a complete upload disconnected during the reconciliation")
 
         def count_shares(staging: Staging) -> int:
@@ -165,39 +189,40 @@ class JobMerge:
 
     async def _select_job(self) -> tuple[JobRecord | None, int]:
         """Return the latest record of the job, and the workers whose latest records it is or extends."""
-        votes, latest_masks = self._votes, self._votes.get_latest_masks("job")
-        records = await self._reader.fetch_records(list(latest_masks), votes.masks)
+        votes, latest_bitmaps = self._votes, self._votes.get_latest_bitmaps("job")
+        records = await self._reader.fetch_records(list(latest_bitmaps), votes.bitmaps)
         candidates = [
-            (decode_record(data, JobRecord), mask) for data, mask in zip(records, latest_masks.values(), strict=True)
+            (decode_record(data, JobRecord), bitmap)
+            for data, bitmap in zip(records, latest_bitmaps.values(), strict=True)
         ]
         candidates += [(self._progress.job, 0)] if self._progress else []
-        selected, holders = None, 0
-        for job, mask in sorted(candidates, key=lambda each: (each[0].state_version, -each[1].bit_count())):
+        selected, replicas = None, 0
+        for job, bitmap in sorted(candidates, key=lambda each: (each[0].state_version, -each[1].bit_count())):
             if not selected or (job.state_version > selected.state_version and extends_job(job, selected)):
-                selected, holders = job, mask | (holders if selected and extends_job(selected, job) else 0)
-            elif mask.bit_count() > holders.bit_count():
-                selected, holders = job, mask
-        return selected, holders
+                selected, replicas = job, bitmap | (replicas if selected and extends_job(selected, job) else 0)
+            elif bitmap.bit_count() > replicas.bit_count():
+                selected, replicas = job, bitmap
+        return selected, replicas
 
-    async def _select_seal(self, job: JobRecord | None, job_holders: int) -> tuple[Seal | None, int]:
-        """Return the seal, and the mask of the workers that hold no other one.
+    async def _select_seal(self, job: JobRecord | None, job_replicas: int) -> tuple[Seal | None, int]:
+        """Return the seal, and the bitmap of the workers that hold no other one.
 
         There is none if more workers hold an upload, a withdrawal or an extension that it lacks.
         """
         votes = self._votes
-        seal, holders, other_holders = self._stored_seal, 0, 0
+        seal, replicas, other_replicas = self._stored_seal, 0, 0
         if version := votes.select_versions("commit").get("0"):
-            holders = votes.masks[version]
-            seal = decode_record(await self._reader.fetch_record(version, holders), Seal)
+            replicas = votes.bitmaps[version]
+            seal = decode_record(await self._reader.fetch_record(version, replicas), Seal)
         for suffix, other in votes.list_versions("commit"):
-            other_holders |= votes.masks[other] & ~holders if suffix == "0" else 0
+            other_replicas |= votes.bitmaps[other] & ~replicas if suffix == "0" else 0
         if seal is None:
             return None, 0
         upload_ids = seal.list_upload_ids()
-        objectors = job_holders if job and not extends_job(seal.job, job) else 0
+        objectors = job_replicas if job and not extends_job(seal.job, job) else 0
         for upload_id, manifest in votes.list_versions("manifest"):
-            objectors |= 0 if upload_id in upload_ids else votes.masks[manifest]
-        return (None, 0) if job and objectors.bit_count() > holders.bit_count() else (seal, ~other_holders)
+            objectors |= 0 if upload_id in upload_ids else votes.bitmaps[manifest]
+        return (None, 0) if job and objectors.bit_count() > replicas.bit_count() else (seal, ~other_replicas)
 
     async def _merge_commits(self, seal: Seal, voters: int, is_seal_stored: bool) -> list[Commit]:
         """All commits of one seal and iteration name shares of the same values, so they can be combined freely."""
@@ -208,7 +233,7 @@ class JobMerge:
             if (iteration := int(suffix))
             and (iteration not in commits or compute_record_digest(commits[iteration]) != version.digest)
         }
-        records = await self._reader.fetch_records(list(versions.values()), self._votes.masks)
+        records = await self._reader.fetch_records(list(versions.values()), self._votes.bitmaps)
         commits |= {each: decode_commit(data, seal.job) for each, data in zip(versions, records, strict=True)}
         return [commits[each] for index, each in enumerate(sorted(commits), 1) if each == index]
 
@@ -231,7 +256,7 @@ class JobMerge:
             if upload_id not in withdrawn_ids
             and (upload_id not in manifests or manifests[upload_id].digest != version.digest)
         ]
-        for data in await self._reader.fetch_records(versions, self._votes.masks):
+        for data in await self._reader.fetch_records(versions, self._votes.bitmaps):
             manifest = decode_record(data, Manifest)
             manifests[manifest.upload_id] = manifest
         merged: list[Manifest] = []

@@ -24,7 +24,7 @@ class RecordReader:
         self._timeouts: dict[RecordVersion, float] = {}
         """Doubled after each failure, because a large seal may need longer on a slow link."""
         self.failed_workers = 0
-        """The mask of the holders of the records that no worker has returned."""
+        """The bitmap of the replicas of the records that no worker has returned."""
 
     async def _read_from_worker(self, worker_index: int, version: RecordVersion) -> bytes:
         link = self._registry.links.get(worker_index)
@@ -34,9 +34,9 @@ class RecordReader:
                     return data
         return b""
 
-    async def fetch_record(self, version: RecordVersion, holders: int) -> bytes:
-        """Ask further `holders` at growing intervals. A worker that has been that slow is asked last."""
-        indexes = sorted(iterate_mask(holders), key=self._slow_workers.__contains__)
+    async def fetch_record(self, version: RecordVersion, replicas: int) -> bytes:
+        """Ask further `replicas` at growing intervals. A worker that has been that slow is asked last."""
+        indexes = sorted(iterate_mask(replicas), key=self._slow_workers.__contains__)
         reads: dict[asyncio.Task[bytes], int] = {}
         try:
             while indexes or reads:
@@ -52,14 +52,16 @@ class RecordReader:
         finally:
             for read in reads:
                 read.cancel()
-        self.failed_workers |= holders
+        self.failed_workers |= replicas
         self._timeouts[version] = min(2 * self._timeouts.get(version, READ_TIMEOUT_SECONDS), MAXIMUM_TIMEOUT_SECONDS)
-        raise UnavailableError(f"none of workers {list(iterate_mask(holders))} returned record {version.name}")
+        raise UnavailableError(f"none of workers {list(iterate_mask(replicas))} returned record {version.name}")
 
-    async def fetch_records(self, versions: Sequence[RecordVersion], masks: Mapping[RecordVersion, int]) -> list[bytes]:
+    async def fetch_records(
+        self, versions: Sequence[RecordVersion], bitmaps: Mapping[RecordVersion, int]
+    ) -> list[bytes]:
         records: list[bytes] = []
         for start in range(0, len(versions), CONCURRENT_READ_COUNT):
-            reads = (self.fetch_record(each, masks[each]) for each in versions[start : start + CONCURRENT_READ_COUNT])
+            reads = (self.fetch_record(each, bitmaps[each]) for each in versions[start : start + CONCURRENT_READ_COUNT])
             for result in await asyncio.gather(*reads, return_exceptions=True):
                 if isinstance(result, BaseException):
                     raise result

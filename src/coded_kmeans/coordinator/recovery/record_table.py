@@ -3,7 +3,8 @@
 Workers store a record only after its transaction, so one that the view lacks proves that the store has lost writes.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+import logging
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Literal, TypeAlias
 
 from coded_kmeans.api.objects import parse_object_name
@@ -32,9 +33,11 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import Generation, Placement
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.uploads.staging import Staging
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 
 ExpectedRecords: TypeAlias = dict[RecordVersion, object]
+RecordBitmaps: TypeAlias = Mapping[RecordVersion, int]
+"""The replicas of each record: the bitmap of the workers that hold it."""
 Difference: TypeAlias = Literal["superseded", "orphaned", "outvoted", "conflicting", "missing"]
 """How a worker's record relates to a view that does not expect it.
 
@@ -42,6 +45,8 @@ An orphaned record depends on one that the view lacks. An outvoted one contradic
 was never confirmed. A conflicting or missing one may have been confirmed, and requires a reconciliation.
 """
 _DIVERGENCES = ("conflicting", "missing")
+
+logger = logging.getLogger(__name__)
 
 
 def create_version(name: str, record: object) -> RecordVersion:
@@ -79,6 +84,7 @@ class RecordTable:
         self._context = context
         self._records: dict[str, tuple[object, ExpectedRecords]] = {}
         self._comparisons: dict[str, tuple[ExpectedRecords, object, dict[RecordVersion, Difference], int]] = {}
+        self._unknown_jobs: set[tuple[int, str]] = set()
 
     def _get_cached(self, scope: str, source: object, list_records: Callable[[], ExpectedRecords]) -> ExpectedRecords:
         if (cached := self._records.get(scope)) is None or cached[0] != source:
@@ -95,7 +101,7 @@ class RecordTable:
         if progress := view.stored_jobs.get(scope):
             return self.get_job_records(progress)
         names = [format_tombstone_name(scope)] if scope in view.tombstones else []
-        if not names and scope not in self._context.registry.record_masks:
+        if not names and scope not in self._context.registry.record_bitmaps:
             return {}
         return self._get_cached(scope, names, lambda: {RecordVersion(name, ""): scope for name in names})
 
@@ -113,22 +119,22 @@ class RecordTable:
             records[format_placement_name(len(view.placement.spare_workers))] = view.placement
         return {create_version(name, record): record for name, record in records.items()}
 
-    def get_holders(self, version: RecordVersion) -> int:
-        return self._context.registry.record_masks.get(get_record_scope(version.name), {}).get(version, 0)
+    def get_replicas(self, version: RecordVersion) -> int:
+        return self._context.registry.record_bitmaps.get(get_record_scope(version.name), {}).get(version, 0)
 
     def iterate_generations(self) -> Iterator[tuple[int, RecordVersion, int]]:
-        """Yield the number, the version and the holders of each generation that a worker reports."""
-        for version, holders in self._context.registry.record_masks.get(CLUSTER_SCOPE, {}).items():
+        """Yield the number, the version and the replicas of each generation that a worker reports."""
+        for version, replicas in self._context.registry.record_bitmaps.get(CLUSTER_SCOPE, {}).items():
             _, kind, suffix = parse_object_name(version.name)
             if kind == "generation":
-                yield int(suffix), version, holders
+                yield int(suffix), version, replicas
 
     def get_trusted_workers(self, generation: Generation) -> int:
-        """Return a mask. A worker receives a generation's record only after its other copies have been verified."""
+        """Return a bitmap. A worker receives a generation's record only after its other copies have been verified."""
         trusted, name = ~build_mask(generation.unverified_workers), format_generation_name(generation.number)
-        for number, version, holders in self.iterate_generations() if generation.unverified_workers else ():
+        for number, version, replicas in self.iterate_generations() if generation.unverified_workers else ():
             if number > generation.number or version == create_version(name, generation):
-                trusted |= holders
+                trusted |= replicas
         return trusted
 
     def _classify_cluster_record(self, kind: str, suffix: str) -> Difference:
@@ -165,15 +171,15 @@ class RecordTable:
         return "missing" if job.sealed_at is None else "conflicting"
 
     def _compare_scope(self, scope: str) -> tuple[dict[RecordVersion, Difference], int]:
-        """Return the unexpected records, and the mask of the workers that hold a conflicting or missing one."""
+        """Return the unexpected records, and the bitmap of the workers that hold a conflicting or missing one."""
         context, records = self._context, self.get_records(scope)
         state = context.registry.record_change_counts[scope], context.view.placement
         if (cached := self._comparisons.get(scope)) and cached[0] is records and cached[1] == state:
             return cached[2:]
-        masks, differences, workers = context.registry.record_masks.get(scope, {}), {}, 0
-        for version in sorted(masks.keys() - records.keys()):
+        bitmaps, differences, workers = context.registry.record_bitmaps.get(scope, {}), {}, 0
+        for version in sorted(bitmaps.keys() - records.keys()):
             differences[version] = self._find_difference(version, records)
-            workers |= masks[version] if differences[version] in _DIVERGENCES else 0
+            workers |= bitmaps[version] if differences[version] in _DIVERGENCES else 0
         self._comparisons[scope] = records, state, differences, workers
         return differences, workers
 
@@ -182,27 +188,77 @@ class RecordTable:
             return difference
         versions = {each.name: each for each in records}
         expected = versions.get(version.name) or versions.get(format_commit_name(get_record_scope(version.name), 0))
-        holders = self.get_holders(expected) if expected else 0
-        is_outvoted = max(self._context.count_members(holders)) >= self._context.cluster.group.quorum
+        replicas = self.get_replicas(expected) if expected else 0
+        is_outvoted = max(self._context.count_members(replicas)) >= self._context.cluster.group.quorum
         return "outvoted" if is_outvoted else difference
 
     def list_differences(self, scope: str) -> dict[RecordVersion, Difference]:
         return self._compare_scope(scope)[0]
 
     def is_divergent(self, scope: str, versions: Iterable[RecordVersion]) -> bool:
-        """Return whether one of `versions`, whose holders may have disconnected since, is conflicting or missing."""
+        """Return whether one of `versions`, whose replicas may have disconnected since, is conflicting or missing."""
         records = self.get_records(scope)
         return any(self._find_difference(each, records) in _DIVERGENCES for each in versions if each not in records)
 
     def find_divergent_scopes(self, workers: int | None = None) -> dict[str, int]:
-        """Return the holders of conflicting or missing records by scope, among `workers` or the trusted ones."""
+        """Return the replicas of conflicting or missing records by scope, among `workers` or the trusted ones."""
         context = self._context
         workers = self.get_trusted_workers(context.view.generation) if workers is None else workers
-        masks = {scope: self._compare_scope(scope)[1] & workers for scope in context.registry.record_masks}
-        return {scope: mask for scope, mask in masks.items() if mask}
+        bitmaps = {scope: self._compare_scope(scope)[1] & workers for scope in context.registry.record_bitmaps}
+        return {scope: bitmap for scope, bitmap in bitmaps.items() if bitmap}
+
+    def list_divergent_records(self) -> dict[str, frozenset[RecordVersion]]:
+        """Return all records of the trusted workers for each scope in which one of them is conflicting or missing."""
+        records, trusted = (
+            self._context.registry.record_bitmaps,
+            self.get_trusted_workers(self._context.view.generation),
+        )
+        return {
+            scope: frozenset(version for version, bitmap in records[scope].items() if bitmap & trusted)
+            for scope in self.find_divergent_scopes(trusted)
+        }
 
     def is_consistent(self, scope: str) -> bool:
         """Return whether the coordinator may change the workers' objects of `scope` according to its view."""
         view = self._context.view
         workers = self._compare_scope(scope)[1] | self._compare_scope(CLUSTER_SCOPE)[1]
         return view.is_reconciled and not (workers and workers & self.get_trusted_workers(view.generation))
+
+    def list_unconfirmed_copies(self) -> dict[int, dict[str, str]]:
+        """Return by worker the digests of the outvoted records, and of those that a reconciliation has omitted.
+
+        A worker has an empty entry if only a quorum's reports can decide that, or if it has the uploads of a job that
+        no trusted worker knows. No reconciliation would recover that job, so trusting it would start endless ones.
+        """
+        context = self._context
+        untrusted = ~self.get_trusted_workers(context.view.generation)
+        has_quorums = context.contains_quorums(context.find_reportable_workers())
+        copies: dict[int, dict[str, str]] = {}
+        for scope, bitmaps in context.registry.record_bitmaps.items():
+            for version, difference in self.list_differences(scope).items():
+                is_unknown = (
+                    difference == "missing" and scope != CLUSTER_SCOPE and scope not in context.view.stored_jobs
+                )
+                kind = parse_object_name(version.name)[1]
+                is_republished = scope in context.view.jobs or (
+                    kind in ("placement", "generation", "readmission") and difference != "superseded"
+                )
+                # A creation that no trusted worker knows may have been repeated under the same name.
+                is_omitted = (is_unknown or kind == "job") and all(
+                    parse_object_name(each.name)[1] in ("job", "tombstone") and not replicas & ~untrusted
+                    for each, replicas in bitmaps.items()
+                )
+                is_suspect = is_republished or is_omitted or is_unknown
+                workers = -1 if difference == "outvoted" else untrusted if is_suspect else 0
+                for index in iterate_mask(bitmaps[version] & workers):
+                    digests = copies.setdefault(index, {})
+                    if is_unknown and not is_omitted:
+                        self._report_unknown_job(index, scope)
+                    elif has_quorums or is_republished or not is_omitted:
+                        digests[version.name] = version.digest
+        return copies
+
+    def _report_unknown_job(self, worker_index: int, job_id: str) -> None:
+        if (worker_index, job_id) not in self._unknown_jobs:
+            self._unknown_jobs.add((worker_index, job_id))
+            logger.warning("worker %d is not trusted until job %s is recovered or deleted", worker_index, job_id)

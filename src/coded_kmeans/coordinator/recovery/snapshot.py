@@ -15,6 +15,7 @@ import msgspec
 from coded_kmeans.api.configuration import Configuration
 from coded_kmeans.api.earlier_configuration import ConfigurationEvidence
 from coded_kmeans.api.records import JobRecord, Manifest, decode_record
+from coded_kmeans.coordinator.recovery.machine import begin_restore, finish_restore
 from coded_kmeans.coordinator.state.catalog import (
     AUDIT_PREFIX,
     COORDINATOR_PREFIX,
@@ -97,7 +98,7 @@ async def _begin_restore(catalog: Catalog) -> tuple[Generation, int]:
         version = await catalog.store.get(VERSION_KEY)
         if not (coordinators := await catalog.store.get_range(COORDINATOR_PREFIX)):
             previous, _ = await catalog.read_generation()
-            generation = msgspec.structs.replace(previous, generation_id=secrets.token_hex(8), state="restoring")
+            generation = begin_restore(previous, secrets.token_hex(8))
             conditions = {VERSION_KEY: version.revision if version else 0}
             if revision := await catalog.write(conditions, {GENERATION_KEY: generation}):
                 return generation, revision
@@ -123,9 +124,7 @@ async def restore_snapshot(
     keys = (entry.key for entry in await store.get_range("") if not entry.key.startswith(kept_prefixes))
     values = encode_records(audit_entry or {}) | dict.fromkeys(filter(_is_snapshot_key, keys))
     values |= snapshot.values
-    generation = msgspec.structs.replace(
-        generation, state="reconciling", snapshot_number=snapshot.generation_number, fence_id=snapshot.fence_id
-    )
+    generation = finish_restore(generation, snapshot.generation_number, snapshot.fence_id)
     values |= encode_records({GENERATION_KEY: generation})
     if not await catalog.write_in_chunks({GENERATION_KEY: revision}, values):
         raise UnavailableError("another restore has started, so this one was abandoned")

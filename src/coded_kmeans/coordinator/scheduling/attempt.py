@@ -92,7 +92,7 @@ class Attempt:
             pass_index=pass_index,
             group_index=group_index,
             fence=fence,
-            generation_number=registry.generation_number,
+            term=registry.term,
             workers=workers,
             incarnations=tuple(incarnations),
             task=task,

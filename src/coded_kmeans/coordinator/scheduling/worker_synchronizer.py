@@ -15,7 +15,6 @@ from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.results import list_objects_without_quorum
 from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX
 from coded_kmeans.coordinator.state.uploads.staging import parse_staging_id
-from coded_kmeans.mpc.runtime.messages import iterate_mask
 
 PERIOD_SECONDS = 0.25
 COLLECTION_SECONDS = 2.0
@@ -94,16 +93,13 @@ class WorkerSynchronizer:
     def _collect_garbage(self, workers: int) -> None:
         """Only a tombstone, a withdrawal or a job's success releases an object. Absence from the metadata does not."""
         view, registry = self._context.view, self._context.registry
-        if view.generation.state != "active" or CLUSTER_SCOPE in self._publisher.table.find_divergent_scopes():
-            return  # A store of an earlier generation may have a tombstone that was never confirmed.
+        if not self._publisher.may_release_objects():
+            return
         deleted_job_ids = tuple(sorted(view.tombstones.keys() & registry.job_objects.keys()))
         released = {name for job_id in deleted_job_ids for name in registry.job_objects[job_id]}
         for job_id, (discarded_names, superseded_names) in self._garbage.scan_jobs().items():
             released.update(discarded_names)
             if superseded_names and self._is_durable(view.jobs[job_id]):
                 released.update(superseded_names)
-        generations = list(self._publisher.table.iterate_generations())
-        for index in iterate_mask(workers if released else 0):
-            link = registry.links[index]  # After a rollback, a number that the worker lacks may be used again.
-            number = max((each for each, _, holders in generations if holders >> index & 1), default=0)
-            link.delete_objects("released", released, deleted_job_ids, min(number, view.generation.number))
+        if released:
+            self._publisher.release_objects(workers, released, deleted_job_ids)

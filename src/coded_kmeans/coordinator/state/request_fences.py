@@ -4,7 +4,7 @@ A client reads the store's revision before it first sends a change. Every change
 writes its subject's fence key. A request is stale once that key is newer than the revision in the request.
 
 A rollback can remove fence keys and repeat revisions without a reconciliation. A revision therefore permits a write
-only at the coordinator that has read it, and in the same epoch. A client that still waits renews it.
+only at the coordinator that has read it, and in the same session. A client that still waits renews it.
 `Recovery.fence_earlier_requests` covers a rollback that this coordinator has not noticed.
 """
 
@@ -20,7 +20,7 @@ from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX, VERSION_KEY
 from coded_kmeans.errors import ExpiredRevisionError, StaleRequestError
 
 REQUEST_PREFIX = "request/"
-"""The value of a fence key is the `epoch_id` of the request that has written it, or empty without a revision."""
+"""The value of a fence key is the `session_id` of the request that has written it, or empty without a revision."""
 
 
 def format_fence_prefix(job_id: str) -> str:
@@ -47,35 +47,35 @@ class RequestFence:
     key: str
     conditions: dict[str, int]
     is_stale: bool
-    epoch_id: str
+    session_id: str
 
     def create_records(self) -> Records:
         """Return what the request's transaction must write, under `conditions`."""
         if self.is_stale:
             raise StaleRequestError("another request or a recovery of the metadata has followed this request's start")
-        return {self.key: self.epoch_id}
+        return {self.key: self.session_id}
 
     async def block_earlier_requests(self) -> bool:
         """For a request that needs no change. Return False if it must decide again."""
         return self.is_stale or bool(await self.context.catalog.write(self.conditions, self.create_records()))
 
 
-def check_request_epoch(context: Context, values: Mapping[str, bytes | None]) -> None:
+def check_request_session(context: Context, values: Mapping[str, bytes | None]) -> None:
     """Call this directly before the transaction that writes `values`."""
     for key, value in values.items():
-        if value and key.startswith(REQUEST_PREFIX) and decode_record(value, str) not in ("", context.view.epoch_id):
+        if value and key.startswith(REQUEST_PREFIX) and decode_record(value, str) not in ("", context.view.session_id):
             raise ExpiredRevisionError(
                 "the request's revision is from another coordinator, or precedes an interruption of the metadata store"
             )
 
 
 async def read_request_fence(context: Context, key: str, revision: Revision | None) -> RequestFence:
-    epoch_id, entry = revision.epoch_id if revision else "", await context.catalog.store.get(key)
+    session_id, entry = revision.epoch_id if revision else "", await context.catalog.store.get(key)
     key_revision = entry.revision if entry else 0
     is_stale = revision is not None and (
-        key_revision > revision.number or revision.generation_id != context.view.generation.generation_id
+        key_revision > revision.number or revision.generation_id != context.view.history_id
     )
-    return RequestFence(context, key, {key: key_revision}, is_stale, epoch_id)
+    return RequestFence(context, key, {key: key_revision}, is_stale, session_id)
 
 
 async def read_job_fence(
@@ -87,6 +87,6 @@ async def read_job_fence(
 
 
 async def read_revision(context: Context) -> Revision:
-    generation_id, epoch_id = context.view.generation.generation_id, context.view.epoch_id
+    history_id, session_id = context.view.history_id, context.view.session_id
     entry = await context.catalog.store.get(VERSION_KEY)
-    return Revision(generation_id, entry.revision if entry else 0, epoch_id)
+    return Revision(history_id, entry.revision if entry else 0, session_id)

@@ -47,6 +47,13 @@ class Lease(NamedTuple):
     revision: int
 
 
+class Session(NamedTuple):
+    """A period in which this coordinator has seen no sign that the store was replaced or rolled back."""
+
+    reset_count: int
+    interruption_count: int
+
+
 class MetadataView:
     def __init__(
         self,
@@ -67,7 +74,7 @@ class MetadataView:
         self.generation, self.generation_revision = Generation(), 0
         self.reset_count = 0
         """The number of times that the store has lost writes or begun a generation."""
-        self._confirmed_epoch: tuple[int, int] | None = None
+        self._confirmed_session: Session | None = None
         self._is_invalid = False
         self._invalid_job_ids: set[str] = set()
         self.stored_jobs: dict[str, JobProgress] = {}
@@ -85,24 +92,33 @@ class MetadataView:
         """The tasks in their first attempt on this coordinator, each with its group's index."""
 
     @property
-    def epoch(self) -> tuple[int, int]:
-        """Changes whenever the store may have been replaced."""
-        return self.reset_count, self._count_interruptions()
+    def session(self) -> Session:
+        return Session(self.reset_count, self._count_interruptions())
 
     @property
-    def epoch_id(self) -> str:
-        """Identifies `epoch` among those of all coordinators and their restarts."""
-        return "-".join((self._instance_id, *map(str, self.epoch)))
+    def session_id(self) -> str:
+        """Identifies `session` among those of all coordinators and their restarts."""
+        return "-".join((self._instance_id, *map(str, self.session)))
+
+    @property
+    def history_id(self) -> str:
+        """Changes with each restore and reconciliation. The store's revisions are comparable only under one id."""
+        return self.generation.generation_id
+
+    @property
+    def unverified_workers(self) -> tuple[int, ...]:
+        """The workers whose records may never have been confirmed."""
+        return self.generation.unverified_workers
 
     @property
     def shows_jobs(self) -> bool:
         """Stays true through a pause or an outage of the store, so that running attempts continue."""
-        return self.generation.state == "active" and self._confirmed_epoch is not None
+        return self.generation.state == "active" and self._confirmed_session is not None
 
     @property
     def is_reconciled(self) -> bool:
-        """Whether the store has been compared with the workers in this epoch. Deleting objects requires that."""
-        return self.shows_jobs and self._confirmed_epoch == self.epoch
+        """Whether the store has been compared with the workers in this session. Deleting objects requires that."""
+        return self.shows_jobs and self._confirmed_session == self.session
 
     @property
     def jobs(self) -> dict[str, JobProgress]:
@@ -122,12 +138,12 @@ class MetadataView:
     def confirm_generation(self) -> None:
         """Record that the workers hold no record that the current generation lacks."""
         if not self.is_reconciled:
-            self._confirmed_epoch = self.epoch
+            self._confirmed_session = self.session
             self.changed.notify()
 
     def reset(self) -> None:
         """Show no jobs until `confirm_generation`."""
-        self.reset_count, self._confirmed_epoch = self.reset_count + 1, None
+        self.reset_count, self._confirmed_session = self.reset_count + 1, None
 
     async def refresh(self) -> None:
         """Afterwards the view includes every transaction that completed before the call."""

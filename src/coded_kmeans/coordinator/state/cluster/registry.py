@@ -85,19 +85,13 @@ class WorkerLink:
         self.largest_record_bytes = max(self.largest_record_bytes, len(payload))
         self.send(replace(message, audit_entries=self.list_attachments(self, message.name)), payload)
 
-    def delete_objects(
-        self,
-        category: str,
-        names: set[str],
-        deleted_job_ids: tuple[str, ...] = (),
-        generation_number: int | None = None,
-    ) -> None:
+    def delete_objects(self, category: str, names: set[str], template: DeleteObjects | None = None) -> None:
         """Each request continues after the previous one of `category`, so undeletable files block no others."""
         if held_names := sorted(names & self.objects):
             start = bisect.bisect(held_names, self.deletion_cursors.get(category, ""))
             selected = (held_names[start:] + held_names[:start])[:MAXIMUM_DELETIONS]
             self.deletion_cursors[category] = selected[-1]
-            self.send(DeleteObjects(sorted(selected), deleted_job_ids, generation_number=generation_number))
+            self.send(msgspec.structs.replace(template or DeleteObjects([]), names=sorted(selected)))
 
     def _request_record(self, name: str) -> asyncio.Future[bytes]:
         future = self.record_reads[name] = asyncio.get_running_loop().create_future()
@@ -132,18 +126,18 @@ class WorkerRegistry:
         """Those of the staged objects, and of the masks."""
         self._object_change_counts: Counter[str] = Counter()
         self._link_change_count = 0
-        self.record_masks: dict[str, dict[RecordVersion, int]] = {}
+        self.record_bitmaps: dict[str, dict[RecordVersion, int]] = {}
         """As `location_masks`, for each version of a record, by its scope."""
         self.record_change_counts: Counter[str] = Counter()
-        """By scope, the number of changes to `record_masks`."""
+        """By scope, the number of changes to `record_bitmaps`."""
         self.clock_offsets: dict[int, float] = {}
         """Each worker's wall clock minus the event loop's monotonic clock, as of its last heartbeat."""
         self.heartbeat_delays: dict[int, float] = {}
         """The seconds by which each worker's last heartbeat was slower than the fastest one of its connection."""
         self.delay_margins: dict[int, float] = {}
         """The greatest possible delay of that fastest one: the time from the handshake to the first heartbeat."""
-        self.generation_number = 0
-        """Of the generation that this coordinator's plans belong to."""
+        self.term = 0
+        """That of this coordinator's plans."""
         self.missed_attempt_ids: deque[bytes] = deque(maxlen=MISSED_ATTEMPT_LIMIT)
         """Of the latest attempts that ended before such a worker joined. It may hold their frames."""
         self.abandoned_names: deque[str] = deque(maxlen=ABANDONED_NAME_LIMIT)
@@ -214,7 +208,7 @@ class WorkerRegistry:
                 link.digest_message_count += 1
                 self._remove_digests(link, message.digests)
                 link.record_digests |= {sys.intern(name): sys.intern(each) for name, each in message.digests.items()}
-                self._update_record_masks(link, message.digests, is_added=True)
+                self._update_record_bitmaps(link, message.digests, is_added=True)
             case RecordContent():
                 if future := link.record_reads.pop(message.name, None):
                     future.set_result(bytes(payload))
@@ -245,20 +239,20 @@ class WorkerRegistry:
 
     def _remove_digests(self, link: WorkerLink, names: Iterable[str]) -> None:
         if names := [name for name in names if name in link.record_digests]:
-            self._update_record_masks(link, names, is_added=False)
+            self._update_record_bitmaps(link, names, is_added=False)
             for name in names:
                 link.record_digests.pop(name, None)
 
-    def _update_record_masks(self, link: WorkerLink, names: Iterable[str], is_added: bool) -> None:
+    def _update_record_bitmaps(self, link: WorkerLink, names: Iterable[str], is_added: bool) -> None:
         if self.links.get(link.index) is not link:
             return
         for name in names:
             scope, version = get_record_scope(name), RecordVersion(name, link.record_digests[name])
-            masks = self.record_masks.setdefault(scope, {})
+            masks = self.record_bitmaps.setdefault(scope, {})
             if mask := masks.pop(version, 0) & ~(1 << link.index) | is_added << link.index:
                 masks[version] = mask
             elif not masks:
-                del self.record_masks[scope]
+                del self.record_bitmaps[scope]
             self.record_change_counts[scope] += 1
         self.changed.notify()
 
@@ -269,12 +263,12 @@ class WorkerRegistry:
         self.links[link.index] = link
         self._link_change_count += 1
         self._update_location_masks(link.index, sorted(link.objects), ())
-        self._update_record_masks(link, link.record_digests, is_added=True)
+        self._update_record_bitmaps(link, link.record_digests, is_added=True)
         self.link_added.notify()
 
     def _remove_link(self, link: WorkerLink) -> None:
         if self.links.get(link.index) is link:
-            self._update_record_masks(link, link.record_digests, is_added=False)
+            self._update_record_bitmaps(link, link.record_digests, is_added=False)
             del self.links[link.index]
             self._link_change_count += 1
             self._update_location_masks(link.index, (), list(link.objects))
