@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from coded_kmeans import CsvFiles, FeatureTransform, InvalidInputError, JobSpec
+from coded_kmeans.client.center_estimates import Predictor
 from coded_kmeans.client.score_tables import create_score_tables, write_score_tables
 from coded_kmeans.client.scoring import Scorer
 from coded_kmeans.client.sources.csv import records as csv_records
@@ -44,7 +45,9 @@ def score_rows(data, id_column="id"):
 
 def save_ids(data, directory, id_column="id"):
     """Return the first column of the saved scores."""
-    write_score_tables(create_score_tables(score_rows(data, id_column), np.ones(1), id_column, {}), directory / "out")
+    predictor = Predictor(create_parameters(), np.zeros((1, 2), np.int64), [])
+    predictions = map(predictor.predict_labels, score_rows(data, id_column))
+    write_score_tables(create_score_tables(predictions, np.ones(1), id_column, {}), directory / "out")
     return pq.read_table(directory / "out").column(0).to_pylist()
 
 
