@@ -49,6 +49,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [An upload's first receipt could come while its shares survived no further loss](bugs/receipt-without-redundancy.md) |
 | fixed | [A reconciliation discarded the complete upload of a group that had just disconnected](bugs/reconciliation-discards-disconnected-upload.md) |
 | fixed | [A record that arrived between a worker's report and its fence undid a receipt](bugs/record-arrives-between-report-and-fence.md) |
+| fixed | [A repeated `job delete latest` deleted a second job](bugs/repeated-deletion-reaches-second-job.md) |
 | fixed | [A replaced worker completed the old placement's quorum, and a succeeded job was lost](bugs/replaced-worker-completes-quorum.md) |
 | fixed | [Replaced workers recovered the store alone, and their new job was lost](bugs/replaced-workers-form-a-quorum.md) |
 | fixed | [`replace-worker` loses committed results and acknowledged uploads](bugs/replacement-destroys-data.md) |
@@ -99,6 +100,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A CSV record of only delimiters was skipped, so later labels shifted](bugs/record-of-delimiters-is-skipped.md) |
 | fixed | [In a group of 3 S + 1 workers, a repair from the last D + 1 shares spread a wrong one](bugs/repair-from-last-shares-spreads-wrong-share.md) |
 | fixed | [Lines of totals that 0.3.0 refused are read](bugs/totals-of-0-3-0-are-read.md) |
+| fixed | [A name resolved to an earlier job while the newest one's deletion was unconfirmed](bugs/unconfirmed-deletion-changes-name.md) |
 | fixed | [A Parquet part without an extension that is truncated to 0 bytes counts as empty](bugs/zero-byte-part-is-read-as-empty.md) |
 | fixed | [A compressed file that is truncated between frames is read](bugs/file-truncated-between-frames.md) |
 | fixed | [Stale parts of a Parquet dataset are read, and missing ones are not noticed](bugs/parquet-summary-is-ignored.md) |

@@ -35,6 +35,21 @@ Rejecting the age limit was wrong: a script that started before tonight's job ex
 
 A job without a cutoff that is the only one of its name is exempt, since nothing suggests a successor. Jobs that recur in less than 12 hours still need an id.
 
+## Deletions
+
+A deletion with an unknown outcome must be safe to repeat, but it changes what a name means: `job delete latest` twice deleted two jobs. These options were compared by reasoning.
+
+| Option | Result |
+|---|---|
+| Refuse `latest` if it matches two jobs, as for other names | A repetition after the next creation still deletes that job. So does one by a bare name, or by tonight's date after the job was created again. |
+| Accept only ids | Safe, but it also breaks scripts that delete old nights by their dates. |
+| Keep the name and date in the tombstone, and refuse a reference that a deleted job matches | Safe for new tombstones only. A name would work once and then never again, and recovery would have to merge the tombstones' content. |
+| **An id, or the only match of a name with a date that has ended** | Chosen. A cutoff cannot be in the past, so the matches of such a reference only shrink. It needs no state. |
+
+A read must not reflect a deletion that a loss of the store would undo. A tombstone has no name, so each name waits for all tombstones, as a named creation does.
+2 S + 1 copies in one group suffice, because a reconciliation needs Q reports of each. Requiring them in every group would keep a restarted coordinator that reaches one group
+from resolving any name once a job had ever been deleted.
+
 ## Misspelt holders
 
 The service has no list of holders: any certificate of the CA is one. A list in `cluster.toml` would change that file on every

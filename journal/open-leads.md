@@ -25,7 +25,6 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | etcd 3.4.8 is admitted, but may be unable to restart after a purge of its log. | Not run |
 | Under `cluster up --restart`, one unreadable `config.toml` may stop all of the host's processes. | Read |
 | With a shell pattern, a sibling without an extension disables the check of `_metadata`. | Read |
-| A name can resolve to an earlier job while the deletion of the newest one is unconfirmed. | Read |
 | A process that cannot start a thread resolves a host name on its event loop. | Read |
 | With the store of another cluster, `cluster up` sometimes omits the cause of the coordinators' exit. | Seen |
 | A restarted `participate` without a saved upload takes an export that has lost a part for a complete one. | Seen; its files are a valid export |

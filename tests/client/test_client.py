@@ -413,7 +413,7 @@ def test_names_and_the_job_list_work_beyond_one_frame(clients):
     assert holder.get_status("wide").job_id == holder.get_status("latest").job_id == job_ids[-1]
     with pytest.raises(InvalidInputError, match=r"is ambiguous.* and 81 more"):
         admin.delete_job("wide")
-    for job_id in [*job_ids[1:], "wide"]:
+    for job_id in job_ids:
         admin.delete_job(job_id)
     with pytest.raises(NotFoundError, match="'wide'"):
         holder.get_status("wide")

@@ -447,7 +447,7 @@ class AsyncClient:
         await self._change_job(job_id, "retry")
 
     async def delete_job(self, job_id: str) -> None:
-        """Delete the job with its rows and results. For administrators."""
+        """Delete the job with its rows and results. For administrators. A name needs a date that has ended."""
         await self._change_job(job_id, "delete")
 
     @run_as_operation

@@ -178,7 +178,7 @@ def retry_job(job_id: JobId, profile: Profile) -> None:
 
 @app.command("delete")
 def delete_job(job_id: JobId, profile: Profile) -> None:
-    """Delete a job with its shares and results."""
+    """Delete a job with its shares and results. JOB is its id, or NAME@YYYY-MM-DD with a date that has ended."""
     from coded_kmeans.client.sync_client import Client
 
     with open_client(profile) as client:

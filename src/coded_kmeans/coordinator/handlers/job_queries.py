@@ -28,7 +28,7 @@ from coded_kmeans.coordinator.masks.inventory import describe_masks
 from coded_kmeans.coordinator.recovery.confirmation import Confirmation, EarlierUploads
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import TaskResult, format_data_prefix
-from coded_kmeans.coordinator.state.job_names import select_current_job, select_job
+from coded_kmeans.coordinator.state.job_names import check_final_reference, select_current_job, select_job
 from coded_kmeans.coordinator.state.participants import list_excluded_holders, select_participants
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.errors import NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
@@ -65,6 +65,9 @@ class JobQueries:
         context = self._context
         try:
             progress = await lifecycle.read_progress(context, job_id)
+        except NotFoundError:
+            await self._confirmation.check_durable_deletions(job_id)
+            raise
         except UnavailableError:  # The seal at the cutoff needs more workers than a read.
             await context.view.refresh()
             unsealed = context.view.jobs.get(job_id)
@@ -73,16 +76,24 @@ class JobQueries:
             progress = unsealed
         return await self._confirmation.get_durable_progress(progress, earlier_uploads)
 
+    async def _list_undeleted_jobs(self) -> list[JobProgress]:
+        """Return the view's jobs, once no loss of the metadata can restore one that they lack."""
+        jobs = list(self._context.view.jobs.values())
+        await self._confirmation.check_durable_deletions()
+        return jobs
+
     async def _find_job(self, query: FindJob) -> JobSummary:
         job_id = query.reference
         if reference := parse_job_reference(query.reference):
-            jobs = [each.job for each in self._context.view.jobs.values()]
+            jobs = [each.job for each in await self._list_undeleted_jobs()]
             if query.action is None:  # A download or a change must not go to an earlier job instead.
                 jobs = [job for job in jobs if not await self._confirmation.is_creation_pending(job)]
             if query.action in ("read", "participate"):
                 job_id = select_current_job(jobs, reference, query.action, self._context.get_time).job_id
             else:
-                job_id = select_job(jobs, reference, query.action).job_id
+                job_id = (job := select_job(jobs, reference, query.action)).job_id
+                if query.action == "delete":
+                    check_final_reference(reference, job, self._context.clock.has_time_passed)
         return self._summarize_job((await self.get_progress(job_id, "if_closed")).job)
 
     def _summarize_job(self, job: JobRecord) -> JobSummary:
@@ -98,7 +109,7 @@ class JobQueries:
         )
 
     async def _list_jobs(self, peer: Identity, after: JobCursor | None) -> JobList:
-        jobs = [each for each in self._context.view.jobs.values() if after is None or _get_cursor(each) > after]
+        jobs = [each for each in await self._list_undeleted_jobs() if after is None or _get_cursor(each) > after]
         page: list[JobStatus] = []
         byte_count = 0
         for progress in sorted(jobs, key=_get_cursor):

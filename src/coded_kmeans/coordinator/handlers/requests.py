@@ -170,6 +170,8 @@ class RequestHandler:
             case "admin", CreateJob(job_id) as creation:
                 if creation.name:
                     await self._confirmation.confirm_name_usage(creation.name, job_id)
+                elif creation.initial_centers_from_job:
+                    await self._confirmation.check_durable_deletions()
                 await create_job(context, peer, creation, self._confirmation.confirm_name_usage)
                 return self._jobs.describe_job(peer, await self._jobs.get_progress(job_id))
             case "admin", ChangeJob(job_id, "delete", revision=revision):

@@ -114,6 +114,28 @@ class Confirmation:
             if publisher.count_copies(job_id, publisher.table.get_records(job_id)) < self._context.cluster.group.quorum:
                 await self.confirm_change(job_id)
 
+    async def check_durable_deletions(self, job_id: str | None = None) -> None:
+        """Raise UnavailableError unless a read may omit the deleted jobs, or only `job_id` if that one is deleted.
+
+        2 S + 1 copies in one group suffice, so a coordinator that is cut off from another group still resolves names.
+        """
+        context, publisher = self._context, self._publisher
+        await context.view.refresh()
+        for each in sorted(context.view.tombstones.keys() & {job_id} if job_id else context.view.tombstones):
+            records, workers = (
+                publisher.table.get_records(each),
+                ~build_mask(context.view.generation.unverified_workers),
+            )
+            for version in records:
+                workers &= publisher.table.get_replicas(version)
+            if max(publisher.count_copies(each, records), *context.count_members(workers)) < context.read_quorum:
+                _, count = await self._wait_for_copies(each, lambda: context.read_quorum)
+                if count < context.read_quorum:
+                    raise UnavailableError(
+                        f"the deletion of job {each} is unconfirmed: {count} workers of a group have stored it, "
+                        f"and {context.read_quorum} are needed; other jobs can still be read by their ids"
+                    )
+
     async def confirm_generation(self) -> None:
         """Raise UnavailableError unless Q workers of each group hold the generation and the placement."""
         publisher = self._publisher
@@ -211,6 +233,8 @@ class Confirmation:
             if _get_position(durable.job) < _get_position(progress.job):
                 records = self._publisher.table.get_records(job_id)
                 raise self._create_error(job_id, self._publisher.count_copies(job_id, records))
+        else:
+            await self.check_durable_deletions(job_id)
 
     async def report_durable_jobs(self) -> None:
         """Record the states to show during an outage of workers, or on a coordinator that cannot reach a group."""

@@ -1,6 +1,7 @@
 """The job that a name refers to (journal/job-names.md). Pure functions of the job records."""
 
 from collections.abc import Callable, Iterable
+from datetime import UTC, datetime, time
 
 from coded_kmeans.api.job_references import (
     LATEST_JOB_NAME,
@@ -41,6 +42,19 @@ def select_job(jobs: list[JobRecord], reference: NameReference, action: JobActio
             f"pass {'NAME@YYYY-MM-DD or ' if is_date_unique else ''}the job id"
         )
     return newest
+
+
+def check_final_reference(reference: NameReference, job: JobRecord, has_time_passed: Callable[[float], bool]) -> None:
+    """Raise InvalidInputError if `reference`, which means `job`, could mean another job after its deletion.
+
+    No job is created with a date that has ended, so only a name with such a date is final.
+    """
+    date_end = datetime.combine(compute_job_date(job), time.max, UTC).timestamp()
+    if not reference.job_date or reference.name == LATEST_JOB_NAME or not has_time_passed(date_end):
+        raise InvalidInputError(
+            f"nothing was deleted: '{reference}' means {describe_job(job)} now, but a repeated command could delete "
+            f"another job; pass the job id {job.job_id}, or NAME@YYYY-MM-DD once that date has ended in UTC"
+        )
 
 
 def select_current_job(
