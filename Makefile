@@ -15,7 +15,7 @@ DEPENDENCIES_STAMP := .venv/dependencies.stamp
 # Outside .venv, because the native modules are built in the source tree.
 PACKAGE_STAMP := build/package.stamp
 
-.PHONY: install demo test lint
+.PHONY: install demo test test-fast lint
 
 install: $(PACKAGE_STAMP)
 
@@ -36,6 +36,12 @@ test: install
 	trap - INT; \
 	cat build/audits.log; \
 	$(PYTEST) --numprocesses $$((($(TEST_WORKER_COUNT) + 1) / 2)) tests/faults && exit $$status
+
+# Few of these tests start a cluster, so each pytest worker gets one core.
+test-fast: install
+	$(BIN)/python -m compileall -q src
+	scripts/install-etcd
+	$(PYTEST) --numprocesses $$((2 * $(TEST_WORKER_COUNT))) -m "not slow"
 
 lint: install
 	$(BIN)/ruff check .

@@ -69,3 +69,27 @@ because the audits and the simulation use one process each. Those directories no
 
 At eec82ce, CI took 33.9 minutes. The fault tests use all cores, but the other cluster tests leave some idle. The audits use a virtual clock, so they now run
 at the lowest priority during those. Predicted gain: about 3 minutes. No test has changed.
+
+## A fast subset
+
+With CI near 30 minutes on 32 cores, nothing checked a change across packages in minutes. The target for `make test-fast` was 3 minutes on 8 cores.
+At 1244745, the 5,470 tests outside `tests/faults` and `tests/privacy` summed to 27,218 s, at the lowest priority on a busy machine. So about 4% of that time fits.
+
+| Selection | Result |
+|---|---|
+| Omit only the tests that start a cluster, by their fixtures | Not built. Most of the time needs no cluster: `tests/simulation/test_schedules.py` alone took 4,421 s. |
+| A stored list of durations with a threshold | Not built. It has thousands of names, and each new test outdates it. |
+| A `pytestmark` in each slow module | Not built. Over half of the modules are slow, and a forgotten mark costs minutes. |
+| A default for each directory, with the exceptions in `tests/slow_modules.py`, and a decorator on 16 tests of fast modules | Chosen. A new module gets the default of its directory. |
+
+Both runs below had 4 cores of a machine with a load average of 60 to 90. The times are pytest's.
+
+| Run | Tests | Sum of durations | Wall time |
+|---|---|---|---|
+| First selection | 3,583 | 1,179 s | 320 s |
+| Without 5 more modules and 6 more tests | 3,641, including new ones | 986 s | 274 s |
+
+The guess that the low-priority durations were twice the real ones was wrong: the fast modules took nearly as long at normal priority.
+Predicted for 8 cores: 150 s, of which about 20 s are the collection.
+
+The phases of `make test` still select by path. With markers, each of the four would collect all 6,131 tests, which took 14 s.

@@ -1,6 +1,8 @@
-"""Starts the longest tests first, so that no pytest worker runs one alone at the end (journal/test-scheduling.md)."""
+"""Marks the slow modules, and starts the longest tests first (journal/test-scheduling.md)."""
 
 import pytest
+
+from tests.slow_modules import is_module_slow
 
 LONG_TEST_PREFIXES = (
     "tests/cli/test_bank_guide.py",
@@ -42,6 +44,11 @@ SHORT_SCENARIO_MARKERS = (
     "[replay_messages]",
 )
 """These fault scenarios run about one job, and the others several."""
+
+
+def pytest_itemcollected(item):
+    if is_module_slow(item.path):
+        item.add_marker("slow")
 
 
 def compute_start_rank(item):

@@ -386,6 +386,7 @@ def test_job_lifecycle_on_real_processes(clients, tmp_path):
         holder.get_status(job_id)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("cluster_count", [1, 5])
 def test_job_with_paused_processes(cluster, clients, cluster_count):
     admin, holder, _ = clients
@@ -398,6 +399,7 @@ def test_job_with_paused_processes(cluster, clients, cluster_count):
         assert_matches_reference(holder.download(job_id), job, rows)
 
 
+@pytest.mark.slow
 def test_names_and_the_job_list_work_beyond_one_frame(clients):
     admin, holder, _ = clients
     feature_names = [f"transaction_feature_number_{index:04}" for index in range(4096)]

@@ -93,6 +93,7 @@ def test_ambiguous_csv_names_the_cause_and_omits_the_value(tmp_path, content, fe
     assert "77" not in str(error.value).removeprefix(f"{tmp_path / 'a.csv'}: ")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("line_ending", ["\n", "\r\n", "\r"])
 @pytest.mark.parametrize("note", ["a", '"a"', '5" disk', '"a\n1,b,2\n\n3,4"'])
 def test_csv_rows_do_not_depend_on_block_boundaries(tmp_path, monkeypatch, line_ending, note):

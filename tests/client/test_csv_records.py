@@ -86,6 +86,7 @@ def test_record_of_empty_fields_is_refused_before_a_parquet_file(tmp_path, read_
         read_records("id,x,y\na,1,2\n,,\n")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("dialect", ["spark", "minimal", "quoted"])
 def test_generated_quoting_is_read_exactly(read_records, dialect):
     generator, tokens = random.Random(0), ["a", ",", '"', "\\", '\\"', " ", "7"]

@@ -90,6 +90,7 @@ def create_accounts(seed, row_count):
     return table, np.column_stack([np.arcsinh(balances / 1000), np.log1p(np.where(is_null, 0, counts))])
 
 
+@pytest.mark.slow
 def test_commands_apply_the_transforms_and_report_on_the_result(cluster, clients, tmp_path):
     runner, holder = CommandRunner(tmp_path), ("--profile", get_profile(cluster, "a"))
     (table, rows), (other_table, other_rows) = create_accounts(1, 700), create_accounts(2, 411)
@@ -153,6 +154,7 @@ def test_widest_job_with_transforms(clients):
     assert report.inertia == pytest.approx(6 * transformed_rows.var(axis=0).sum())
 
 
+@pytest.mark.slow
 def test_report_matches_the_downloads_of_all_iterations(cluster, clients, monkeypatch):
     generator = np.random.default_rng(3)
     first, second, other = (generator.integers(256, size=(row_count, 3)) for row_count in (2500, 301, 977))

@@ -51,6 +51,7 @@ def check_case(group, case, seed=0, faults=ALL_FAULTS):
     return releases
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", EDGE_CASES)
 def test_edge_case(name):
     check_case(GROUP, EDGE_CASES[name]())
@@ -62,6 +63,7 @@ def test_empty_cluster_case_empties_a_cluster():
     assert set(np.concatenate(labels)) == {0, 2}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("minimum_cluster_size", [1, 2, 3, 4, 5, 10, 16, 17, 33, 10**6])
 def test_minimum_cluster_size(minimum_cluster_size):
     """The clusters have 0 to 4 rows. The larger limits exceed the row count, or the width of the divisor."""
@@ -89,6 +91,7 @@ def test_stopped_workers():
     check_case(GroupParameters(13, 3, 2, 2), create_random_case(precision_bits=6, iteration_count=1), faults=faults)
 
 
+@pytest.mark.slow
 @settings(max_examples=20, deadline=None)
 @given(
     group=draw_groups(9),

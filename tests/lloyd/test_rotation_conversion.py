@@ -82,6 +82,7 @@ def test_plain_coordinates(kind, bit_count):
     np.testing.assert_array_equal(results.swapaxes(1, 2).reshape(-1, SIZE), values)
 
 
+@pytest.mark.slow
 def test_conversion_on_shares_in_the_main_group():
     """The last period is partly padding."""
     group, generator, bit_count = MAIN_GROUP, np.random.default_rng(0), 2

@@ -54,6 +54,7 @@ def test_triple_products(group, cluster_count, seed):
     check_triple_products(Network(group, seed, ALL_FAULTS), cluster_count, seed)
 
 
+@pytest.mark.slow
 def test_triple_products_in_the_main_group():
     assert [len(part) for part in list_slot_parts(MAIN_GROUP)] == [19, 19, 14]
     check_triple_products(Network(MAIN_GROUP, faults=Faults(stopped_positions=frozenset(range(0, 150, 10)))), 64, 0)

@@ -55,6 +55,7 @@ def validate_shares(segments, faults=NO_FAULTS):
     return runner, runner.run_validation(list(map(runner.store_shares, segments)), ROW_COUNTS)
 
 
+@pytest.mark.slow
 @settings(max_examples=25, deadline=None)
 @given(
     group=draw_groups(11),
@@ -95,6 +96,7 @@ INVALID_CHANGES = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fill_value", [0, 2**PRECISION_BITS - 1])
 @pytest.mark.parametrize("name", INVALID_CHANGES)
 def test_invalid_secrets_are_refused(name, fill_value):
@@ -137,6 +139,7 @@ def test_padding_of_a_slice_is_valid(set_slice_size, unit_count):
     assert len(validate_shares(encode_altered_rows({}, 2**PRECISION_BITS - 1), ALL_FAULTS)[1]) == len(ROW_COUNTS)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("column", [0, 1])
 @pytest.mark.parametrize("segment", range(len(ROW_COUNTS)))
 def test_high_bit_is_refused_in_every_slot_lane_and_unit_of_every_slice(set_slice_size, segment, column):
@@ -149,6 +152,7 @@ def test_high_bit_is_refused_in_every_slot_lane_and_unit_of_every_slice(set_slic
             validate_shares(encode_altered_rows({(segment, row, column): value}, 0))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "index", [(0, 0, 0), (1, 12, 0), (2, 0, 1), (2, 7, 1)], ids=["first", "end", "last", "padding"]
 )

@@ -103,6 +103,7 @@ def test_reseeding_and_sort_fit_512_mib_in_a_group_with_one_slot(projects_center
         check_task_size(group, task, 512 << 20)
 
 
+@pytest.mark.slow
 def test_tournament_of_a_thousand_clusters_is_built_within_half_of_the_reserve():
     script = """
 from coded_kmeans.circuits.tournament import build_masked_argmin_circuit, plan_tournament
