@@ -92,6 +92,7 @@ Each file records one design decision: the problem, the options with their figur
 - [metadata-restore.md](metadata-restore.md): Recovering from a loss of the metadata
 - [stored-configuration.md](stored-configuration.md): Refusing a start whose parameters contradict the stored shares
 - [etcd-recovery.md](etcd-recovery.md): Two lost etcd members of five, and releases without TLS 1.3
+- [etcd-api-only.md](etcd-api-only.md): Recovery of etcd members without access to etcd's files
 - [agreed-time.md](agreed-time.md): No single clock decides a seal or a deletion
 - [faulty-disks.md](faulty-disks.md): Workers that send heartbeats but cannot do their work
 - [operations.md](operations.md): Keys, revocation and monitoring

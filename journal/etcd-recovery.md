@@ -1,5 +1,7 @@
 # etcd: two lost members of five, and releases without TLS 1.3
 
+Release 0.5.0 keeps the election of the token and the check of the release. [etcd-api-only.md](etcd-api-only.md) replaces the rest.
+
 ## Problem
 
 A member that lost its disk removes its old id and adds a new one. Before 3.5.30, etcd refuses an addition while any

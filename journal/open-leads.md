@@ -18,7 +18,7 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | While full disks stall the validation in an open job, `upload` waits beyond its timeout. | Seen once |
 | The recount of a receipt's copies can hold the lock of all uploads for 5 s. | Read |
 | `quorum_margins` counts a running worker whose certificate has expired. | Read |
-| The record that raises an etcd member's term was tested only with etcd 3.4. | Not run |
+| The recovery of etcd members is untested on etcd 3.5 and later. | Not run |
 | With one frozen or failing disk at a time, a reseeding stalled for 64 s on an overloaded machine, and then succeeded. | Seen once |
 | A cancellation or a creation with the same name that is stored while a job is being planned is unconfirmed when that job is inserted or refused. | Read |
 | SQLite leases use the wall clock, so a backward step may delay a failover. | Read |

@@ -11,3 +11,5 @@ State: fixed. Harm: hang or crash.
 - **Cost:** One read per started member. If the member runs but does not answer, `cluster up` waits 20 to 30 s longer.
 - **Test:** `test_member_rejoins_if_an_earlier_state_of_its_disk_returns` and `test_member_that_exits_after_it_listens_is_reported_and_keeps_its_files` in
   `tests/cluster/test_etcd_identity.py` failed before the fix, and pass. So does the reproduction script. Only etcd 3.4.23 was available.
+- **Since 0.5.0:** [Another design](../etcd-api-only.md) replaces the fix above. The member rejoins empty without a start from that disk. The test is
+  `tests/cluster/test_etcd_recovery.py::test_member_rejoins_if_an_earlier_state_of_its_disk_returns`.

@@ -8,5 +8,5 @@ State: fixed. Harm: hang or crash.
 - **Cause:** The others always followed the lowest index, which returned before their timeout.
 - **Fix:** A member that starts again [puts its proposal last](../etcd-recovery.md#the-order-of-the-proposals).
 - **Cost:** Such a store starts up to 15 s late.
-- **Test:** `tests/cluster/test_etcd_members.py::test_majority_elects_a_token_while_the_first_proposer_keeps_crashing` failed before the fix,
+- **Test:** `tests/cluster/test_etcd_election.py::test_majority_elects_a_token_while_the_first_proposer_keeps_crashing` failed before the fix,
   and passes. The reproduction script and its control pass.

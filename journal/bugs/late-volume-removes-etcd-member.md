@@ -14,3 +14,5 @@ State: fixed. Harm: hang or crash.
 - **Test:** `test_member_is_not_replaced_while_its_volume_is_absent`, which needs root, and `test_member_rejoins_if_the_disk_of_its_removed_id_returns` in
   `tests/cluster/test_etcd_identity.py` failed before the fix, and pass. So does a new reproduction script on processes, with and without a saved
   mount point. Only etcd 3.4.23 was available.
+- **Since 0.5.0:** [Another design](../etcd-api-only.md) replaces the fix above. The check of the mount point remains, and the log's header is no longer read.
+  Both tests are in `tests/cluster/test_etcd_recovery.py`.

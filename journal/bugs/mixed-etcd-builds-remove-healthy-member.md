@@ -9,3 +9,5 @@ State: fixed. Harm: hang or crash.
 - **Cost:** Up to one transaction's keys fewer are compared.
 - **Test:** `tests/cluster/test_etcd_comparison.py::test_order_of_the_keys_of_one_transaction_is_no_contradiction` failed before the fix, and passes.
   In the reproduction script, 3 runs of `cluster up` replaced the member 3 times before the fix, and never after it.
+- **Since 0.5.0:** [Another design](../etcd-api-only.md) replaces the fix above. The comparison reads all entries in key order, so it needs no sort. The test
+  was deleted with the sorted read.

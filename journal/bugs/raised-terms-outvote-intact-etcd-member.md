@@ -1,6 +1,6 @@
 # Members with raised terms outvoted the etcd member that had every entry
 
-State: partly fixed. Harm: lost data.
+State: fixed. Harm: lost data.
 
 - **Found by:** an independent, model-run test of etcd recovery. No release had the bug.
 - **Symptom:** One member had every entry and kept running. A rolled-back and a lagging one started concurrently, and a confirmed key was lost.
@@ -21,3 +21,5 @@ State: partly fixed. Harm: lost data.
   shows the loss, but not this timing.
 - **Cost:** Of three members, one starts about 5 s later if one other runs and one with a lower index stays down. Of five, each such member adds 5 s, and each further start restarts the wait.
 - **Test:** `tests/cluster/test_etcd_term.py::test_concurrent_start_waits_for_the_election_with_the_running_member` failed before the fix, and passes.
+- **Since 0.5.0:** [Another design](../etcd-api-only.md) replaces the fix above. No term is raised, and a lost key costs nothing confirmed.
+  `tests/cluster/test_etcd_recovery.py::test_nothing_confirmed_is_lost_with_the_store` tests that.

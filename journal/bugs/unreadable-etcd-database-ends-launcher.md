@@ -8,3 +8,4 @@ State: fixed. Harm: hang or crash.
 - **Fix:** It reads the file in chunks. After a read error it compares no key, so the member's files stay.
 - **Cost:** About 48 MiB of buffers.
 - **Test:** `tests/cluster/test_etcd_comparison.py::test_database_with_an_unreadable_sector_has_no_records` failed before the fix, and passes. So does the reproduction script.
+- **Since 0.5.0:** [Another design](../etcd-api-only.md) replaces the fix above. The launcher reads no file of etcd. The test was deleted with that code.

@@ -1,6 +1,5 @@
 """Which etcd releases are accepted, and the recovery of real members on separate loopback hosts."""
 
-import itertools
 import os
 import secrets
 import shutil
@@ -8,18 +7,16 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from random import Random
 
 import pytest
 
 from coded_kmeans.api.config import CoordinatorConfig, load_config
-from coded_kmeans.cluster import etcd
+from coded_kmeans.cluster import etcd, etcd_supervisor
 from coded_kmeans.cluster.directory import initialize_bundles, initialize_cluster
-from coded_kmeans.cluster.etcd_bootstrap import PROPOSER_TIMEOUT_SECONDS, TokenElection
 from coded_kmeans.cluster.inventory import Host, Inventory
-from coded_kmeans.cluster.launcher import LocalCluster, MemberStartError
+from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.errors import CodedKMeansError
-from tests.support.etcd import EtcdCluster
+from tests.support.etcd import EtcdCluster, stop_and_delete_members
 
 SUPPORTED_RELEASES = [("3.4.16", "1.13.15"), ("3.5.8", "1.19.8"), ("3.5.16", "1.24.0"), ("3.6.0", "1.23.9")]
 UNSUPPORTED_RELEASES = [("3.3.25", "1.15.9"), ("3.4.16", "1.12.17"), ("3.5.0", "1.16.3"), ("3.5.7", "1.17.13")]
@@ -102,15 +99,22 @@ class FiveHosts:
             self.launchers[index].stop()
             shutil.rmtree(self.launchers[index].directory / f"metadata/{index}/data")
 
-    def replace_store(self):
-        """Hosts 0, 3 and 4 start an empty store, while hosts 1 and 2 are down with the earlier one."""
+    def replace_store(self, kept_indexes=(1, 2)):
+        """Three hosts start an empty store, while the others are down with the earlier one."""
+        indexes = [index for index in range(5) if index not in kept_indexes]
         for launcher in self.launchers:
             launcher.stop()
-        shutil.rmtree(self.launchers[0].directory / "metadata/0/data")
-        for index in (0, 3, 4):
-            (self.launchers[index].directory / "metadata/bootstrapped").unlink()
-        self.start_hosts(0, 3, 4)
-        self.etcd.run_with_store(lambda store: store.transact({}, {"later": b""}), [0, 3, 4])
+        for index in indexes:
+            shutil.rmtree(self.load_member(index).data_directory, ignore_errors=True)
+        self.start_hosts(*indexes)
+        self.etcd.run_with_store(lambda store: store.transact({}, {"later": b""}), indexes)
+
+    def load_member(self, index):
+        return EtcdCluster(self.launchers[index], self.etcd.config).load_member(index)
+
+    def resume_members(self, *indexes):
+        for index in indexes:
+            EtcdCluster(self.launchers[index], self.etcd.config).resume_members(index)
 
     def read_keys(self, index):
         entries = self.etcd.run_with_store(lambda store: store.get_range(""), [index])
@@ -138,7 +142,7 @@ def new_hosts(tmp_path):
         yield hosts
     finally:
         for launcher in hosts.launchers:
-            launcher.stop()
+            stop_and_delete_members(launcher)
 
 
 @pytest.fixture
@@ -152,24 +156,34 @@ def test_two_of_five_members_rejoin_concurrently(hosts):
     hosts.assert_recovered()
 
 
-def test_two_of_five_members_rejoin_in_turn_and_the_workers_run_meanwhile(hosts, monkeypatch):
-    # Without a quorum, no etcd release can add a member.
+def test_two_of_five_members_rejoin_in_turn_and_the_workers_run_meanwhile(hosts):
     hosts.launchers[2].stop()
-    with monkeypatch.context() as patch:
-        patch.setattr(etcd, "REQUEST_TIMEOUT_SECONDS", 1.0)
-        patch.setattr("coded_kmeans.cluster.launcher.REJOIN_TIMEOUT_SECONDS", 1.0)
-        with pytest.raises(MemberStartError, match="etcd member 3 cannot rejoin"):
-            hosts.start_hosts(3)
+    hosts.start_hosts(3)  # Without a quorum, its member waits.
     assert [worker.state for worker in hosts.launchers[3].get_processes()["workers"]] == ["running"]
-
     hosts.start_hosts(2)
-    # An earlier attempt of host 3 removed its member. Host 4 then joins a cluster of fewer than five members.
-    member = load_config(hosts.launchers[3].directory / "metadata/3/config.toml", etcd.MemberConfig)
-    hosts.etcd.run_with_store(lambda store: store.get("key"), [2])
-    etcd.remove_member(member, member.endpoints[0])
-    hosts.start_hosts(4)
     hosts.start_hosts(3)
+    assert hosts.read_keys(3) == {"key"}
+    hosts.start_hosts(4)
     hosts.assert_recovered()
+
+
+def test_two_running_members_of_a_replaced_store_rejoin_in_turn(hosts, monkeypatch):
+    """Each has the other's peer URL among the first, from which etcd would take the ids of the earlier store."""
+    monkeypatch.setattr(etcd_supervisor, "MEMBER_TIMEOUT_SECONDS", 1)
+    hosts.start_hosts(3, 4)
+    hosts.replace_store(kept_indexes=(0, 1))
+    hosts.resume_members(0, 1)
+    for index in (0, 1):
+        hosts.start_hosts(index)
+        assert hosts.read_keys(index) == {"later"}
+    assert (
+        len(
+            etcd.post_request(hosts.load_member(0), hosts.etcd.config.etcd_endpoints[0], "cluster/member/list", {})[
+                "members"
+            ]
+        )
+        == 5
+    )
 
 
 def test_members_of_a_replaced_store_rejoin_without_its_data(hosts):
@@ -178,7 +192,8 @@ def test_members_of_a_replaced_store_rejoin_without_its_data(hosts):
     hosts.assert_old_data_is_gone()
 
 
-def test_members_of_a_replaced_store_that_start_first_do_not_disturb_the_new_one(hosts):
+def test_members_of_a_replaced_store_that_start_first_do_not_disturb_the_new_one(hosts, monkeypatch):
+    monkeypatch.setattr(etcd_supervisor, "MEMBER_TIMEOUT_SECONDS", 1)
     for _ in range(2):  # Each election gives the earlier store a higher term, with which its members would win.
         for index in (0, 1, 2):
             hosts.launchers[index].stop()
@@ -210,76 +225,3 @@ def test_bootstrap_resumes_after_a_stop_and_admits_late_members_and_a_lost_bundl
     (hosts.launchers[1].directory / "metadata/bootstrapped").unlink()
     hosts.start_hosts(1)
     assert hosts.read_keys(1) == {"key"} and hosts.etcd.get_member_id(1) != old_id
-
-
-def poll_peers(elections, index, peer_indexes, now):
-    votes = {each: elections[each].vote for each in peer_indexes if each != index and elections[each].vote}
-    return elections[index].update_vote(votes, now)
-
-
-def test_follower_keeps_its_vote_while_the_proposer_may_be_starting():
-    elections = late, proposer, follower = [TokenElection(index, quorum=2) for index in range(3)]
-    assert [poll_peers(elections, index, [], 0) for index in range(3)] == [None] * 3
-    assert [poll_peers(elections, index, [1, 2], 0) for index in (2, 1)] == [None] * 2
-    assert follower.update_vote({1: proposer.vote}, 0) is None
-    assert proposer.update_vote({2: follower.vote}, 0) == proposer.vote.token
-    assert [poll_peers(elections, index, [0, 2], 0) for index in (2, 0)] == [None] * 2
-    for now, expected_token in ((PROPOSER_TIMEOUT_SECONDS, None), (PROPOSER_TIMEOUT_SECONDS + 1, late.vote.token)):
-        assert follower.update_vote({0: late.vote}, now) is None
-        assert late.update_vote({2: follower.vote}, now) == expected_token
-
-
-@pytest.mark.parametrize("last_start_time", [0, 10, 25])
-def test_majority_elects_a_token_while_the_first_proposer_keeps_crashing(last_start_time):
-    elections, winners = {index: TokenElection(index, quorum=2) for index in range(3)}, set()
-    for now in range(last_start_time + 40):
-        indexes = [index for index, is_up in enumerate((now % 4 < 2, True, now >= last_start_time)) if is_up]
-        for index in indexes:
-            if poll_peers(elections, index, indexes, now):
-                winners.add(index)
-                elections[index] = TokenElection(index, quorum=2)
-    assert winners >= {0, 1}
-
-
-def test_tie_between_two_proposers_without_a_link_ends():
-    elections, tokens = {index: TokenElection(index, quorum=3) for index in range(4)}, set()
-    for index, peer_indexes in ((0, []), (1, []), (2, [1]), (3, [1]), (1, [2, 3]), (3, [1])):
-        poll_peers(elections, index, peer_indexes, 0)
-    assert elections[3].vote.token == elections[1].vote.token
-    for index, peer_indexes in ((2, [0]), (3, [0, 1]), (0, [2, 3]), (2, [0, 1])):
-        poll_peers(elections, index, peer_indexes, 0)
-    assert [elections[index].vote.token for index in (2, 3)] == [elections[index].vote.token for index in (0, 1)]
-    for now, index in itertools.product(range(int(PROPOSER_TIMEOUT_SECONDS) + 3), elections):
-        tokens.add(poll_peers(elections, index, [each for each in elections if {each, index} != {0, 1}], now))
-    assert tokens == {None, elections[0].vote.token}
-
-
-@pytest.mark.parametrize("member_count, quorum", [(3, 2), (4, 3), (5, 3)])
-def test_majority_elects_a_token_whichever_other_links_are_blocked(member_count, quorum):
-    """A link has a direction. The case of 4 members is that of 5 with one host down."""
-    for seed in range(300):
-        random, elections = Random(seed), {index: TokenElection(index, quorum) for index in range(member_count)}
-        links = {link for link in itertools.permutations(elections, 2) if random.random() < 0.5}
-        links.update(itertools.permutations(random.sample(range(member_count), quorum), 2))
-        assert any(
-            poll_peers(elections, index, [each for each in elections if (index, each) in links], now)
-            for now, index in itertools.product(range(2 * int(PROPOSER_TIMEOUT_SECONDS)), elections)
-        ), f"no token with the links {sorted(links)}"
-
-
-def measure_election_seconds(seed, restart_delays):
-    """Members 0 and 1 of five exit whenever they win, and are restarted after a delay."""
-    random, elections = Random(seed), {index: TokenElection(index, quorum=3) for index in range(5)}
-    start_times, now = [random.uniform(0, 20) for _ in elections], 0.0
-    while (now := now + random.uniform(0, 0.4)) < 1000:
-        running = [index for index in elections if start_times[index] <= now]
-        if (index := random.randrange(5)) in running and poll_peers(elections, index, running, now):
-            if index > 1:
-                break
-            elections[index], start_times[index] = TokenElection(index, quorum=3), now + random.uniform(*restart_delays)
-    return now
-
-
-@pytest.mark.parametrize("restart_delays", [(1, 10), (10, 40)])
-def test_three_members_elect_a_token_within_two_minutes_while_two_keep_crashing(restart_delays):
-    assert max(measure_election_seconds(seed, restart_delays) for seed in range(200)) < 120

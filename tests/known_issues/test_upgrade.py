@@ -2,24 +2,9 @@
 
 import pytest
 
-from coded_kmeans.cluster import launcher
 from coded_kmeans.errors import UnavailableError
-from tests.cluster.test_etcd_members import FiveHosts
 from tests.simulation.recovery import ROWS, start_recovery_cluster
 from tests.simulation.test_unconfirmed_changes import back_up_metadata, restore_metadata
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd derives its ids once, from the bootstrap's token")
-def test_stores_with_the_constant_token_of_earlier_releases_have_different_member_ids(tmp_path, monkeypatch):
-    monkeypatch.setattr(launcher, "find_bootstrap_token", lambda *_: "etcd-cluster")
-    hosts = FiveHosts(tmp_path / "cluster")
-    try:
-        hosts.save_value_and_wipe_members()
-        hosts.replace_store()
-        assert hosts.etcd.get_member_id(0) not in hosts.old_ids
-    finally:
-        for each in hosts.launchers:
-            each.stop()
 
 
 @pytest.mark.xfail(strict=True, raises=UnavailableError, reason="no worker has space for a record")

@@ -11,7 +11,7 @@ import uvloop
 
 from coded_kmeans.api.config import load_config
 from coded_kmeans.cluster.etcd import MemberConfig
-from coded_kmeans.errors import CodedKMeansError, InvalidInputError, UnavailableError
+from coded_kmeans.errors import InvalidInputError, UnavailableError
 from coded_kmeans.metadata.etcd import REQUEST_TIMEOUT_SECONDS, EtcdStore
 from coded_kmeans.metadata.factory import open_store
 from tests.support.etcd import run_with_store, start_etcd
@@ -128,16 +128,23 @@ def test_wiped_member_rejoins_with_a_new_id_and_votes(cluster):
     assert cluster.run_with_store(lambda store: store.transact({}, {"key": b"new"}))
 
 
-def test_two_wiped_members_never_bootstrap_an_empty_cluster(cluster):
-    cluster.wipe_member(0)
-    cluster.wipe_member(2)
-    with pytest.raises(CodedKMeansError, match=r"members \[0, 2\] have no data"):
+def test_first_request_to_a_new_store_fails(cluster):
+    """The key has the same revision in both stores, so the condition would hold."""
+
+    def replace_store():
+        for index in range(3):
+            cluster.wipe_member(index)
         cluster.launcher.start(detach=False)
-    assert [status.state for status in cluster.launcher.get_processes()["metadata"]] == [
-        "stopped",
-        "running",
-        "stopped",
-    ]
+        cluster.write_keys("key", value=b"second")
+
+    async def check_store(store):
+        revision = await store.transact({}, {"key": b"first"})
+        await asyncio.to_thread(replace_store)
+        with pytest.raises(UnavailableError, match="has replaced cluster"):
+            await store.transact({"key": revision}, {"key": b"stale"})
+        assert await store.get("key") == ("key", b"second", revision)
+
+    cluster.run_with_store(check_store)
 
 
 def test_only_etcd_certificates_are_accepted(cluster):
@@ -185,7 +192,7 @@ def test_server_without_tls13_is_named_as_the_cause(cluster, monkeypatch):
         threading.Thread(target=server.serve_forever).start()
         store = open_store(None, ["{}:{}".format(*server.server_address)], *cluster.credentials)
         try:
-            with pytest.raises(UnavailableError, match=r"lacks TLS 1\.3; install etcd 3\.5\.8"):
+            with pytest.raises(UnavailableError, match=r"lacks TLS 1\.3; install etcd 3\.4"):
                 run_with_store(store, lambda store: store.get("key"))
         finally:
             server.shutdown()

@@ -45,7 +45,9 @@ def store(endpoints, majority, minority, monkeypatch):
 
     async def send_request(endpoint, path, request):  # Each cluster has its own CA.
         sender = minority_store if endpoint == endpoints[0] else store
-        return await EtcdStore._send_request(sender, endpoint, path, request)
+        response = await EtcdStore._send_request(sender, endpoint, path, request)
+        response.get("header", {}).pop("cluster_id", None)  # A divergent member has the cluster id of the others.
+        return response
 
     async def close_stores():
         await EtcdStore.close(store)
@@ -97,6 +99,11 @@ def test_majority_needs_distinct_endpoints_and_one_revision_for_later_pages():
     assert not find_majority([MemberResponse("a", 1, {}), MemberResponse("a", 2, {})], 3)
     assert find_majority([MemberResponse("a", 1, {}), MemberResponse("b", 2, {})], 3)
     assert not find_majority([MemberResponse("a", 1, {"more": True}), MemberResponse("b", 2, {"more": True})], 3)
+
+
+def test_members_of_two_stores_are_no_majority():
+    responses = [MemberResponse(each, 1, {"header": {"cluster_id": each}}) for each in "ab"]
+    assert not find_majority(responses, 3)
 
 
 def test_lease_that_only_one_member_lacks_is_no_refusal(majority, monkeypatch):

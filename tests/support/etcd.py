@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+import subprocess
 import urllib.request
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -11,6 +12,7 @@ import psutil
 
 from coded_kmeans.api.config import CoordinatorConfig, load_config
 from coded_kmeans.cluster.directory import initialize_cluster
+from coded_kmeans.cluster.etcd import MemberConfig, build_member_command
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.metadata.factory import create_etcd_ssl_context, open_store
 
@@ -29,7 +31,9 @@ class EtcdCluster:
         return open_store(self.config.data_directory, endpoints, *self.credentials)
 
     def get_process(self, index):
-        return psutil.Process(self.launcher.get_processes()["metadata"][index].pid)
+        return psutil.Process(
+            next(each.pid for each in self.launcher.get_processes()["metadata"] if each.index == index)
+        )
 
     def kill_member(self, index):
         process = self.get_process(index)
@@ -38,7 +42,45 @@ class EtcdCluster:
 
     def wipe_member(self, index):
         self.kill_member(index)
-        shutil.rmtree(self.launcher.get_processes()["metadata"][index].data_directory)
+        shutil.rmtree(self.load_member(index).data_directory)
+
+    def load_member(self, index):
+        return load_config(self.launcher.directory / f"metadata/{index}/config.toml", MemberConfig)
+
+    def resume_members(self, *indexes, cluster_token=None):
+        """Start etcd without the launcher's checks, like members that return from a pause or a partition."""
+        processes = {each.index: each for each in self.launcher._load_processes("metadata")}
+        commands = {
+            processes[index]: build_member_command(self.load_member(index), cluster_token=cluster_token)
+            for index in indexes
+        }
+        self.launcher._start_processes(commands, self.launcher._start_watchdog())
+
+    def save_disk(self, index, path):
+        subprocess.run(["cp", "--archive", "--sparse=always", self.load_member(index).data_directory, path], check=True)
+
+    def restore_disk(self, index, path):
+        shutil.rmtree(data_directory := self.load_member(index).data_directory, ignore_errors=True)
+        path.rename(data_directory)
+
+    @contextmanager
+    def hide_members(self, *indexes):
+        """The launcher treats them as members of other hosts."""
+        paths = [self.launcher.directory / f"metadata/{index}/config.toml" for index in indexes]
+        for path in paths:
+            path.rename(path.with_suffix(".hidden"))
+        try:
+            yield
+        finally:
+            for path in paths:
+                path.with_suffix(".hidden").rename(path)
+
+    def write_keys(self, *keys, value=b""):
+        for key in keys:
+            assert self.run_with_store(lambda store, key=key: store.transact({}, {key: value}))
+
+    def read_keys(self, index):
+        return [entry.key for entry in self.run_with_store(lambda store: store.get_range(""), [index])]
 
     def get_member_status(self, index):
         url = f"https://{self.config.etcd_endpoints[index]}/v3/maintenance/status"
@@ -85,4 +127,11 @@ def start_etcd(directory):
             cluster.run_with_store(lambda store: store.get("ready"), [index])
         yield cluster
     finally:
-        cluster.launcher.stop()
+        stop_and_delete_members(cluster.launcher)
+
+
+def stop_and_delete_members(launcher):
+    """etcd preallocates 128 MiB per member."""
+    launcher.stop()
+    for process in launcher.get_processes()["metadata"]:
+        shutil.rmtree(process.data_directory, ignore_errors=True)

@@ -1,4 +1,4 @@
-"""Configuration, command line and membership of a local cluster's etcd members."""
+"""Configuration and command line of an etcd member, and blocking requests to etcd's API."""
 
 import http.client
 import json
@@ -7,7 +7,6 @@ import re
 import shutil
 import subprocess
 import sys
-import time
 from collections.abc import Collection
 from contextlib import closing
 from pathlib import Path
@@ -21,8 +20,7 @@ from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES, SUPPORTED_ETCD_
 from coded_kmeans.metadata.keys import MAXIMUM_OPERATION_COUNT
 
 REQUEST_TIMEOUT_SECONDS = 10.0
-DEFAULT_CLUSTER_TOKEN = "etcd-cluster"
-"""etcd's default, with which releases before 0.4.0 bootstrapped."""
+CONNECT_TIMEOUT_SECONDS = 2.0
 
 
 class MemberConfig(Credentials, frozen=True, kw_only=True):
@@ -42,18 +40,19 @@ class MemberConfig(Credentials, frozen=True, kw_only=True):
         return len(self.endpoints) // 2 + 1
 
     @property
-    def pending_marker_path(self) -> Path:
-        """Tells a member that has yet to create its write-ahead log from one that has lost it."""
-        return self.data_directory / "member" / "bootstrap-pending"
+    def peer_indexes(self) -> list[int]:
+        return [index for index in range(len(self.endpoints)) if index != self.index]
 
-    def list_log_segments(self) -> list[Path]:
-        return list(self.data_directory.glob("member/wal/*.wal"))
+    def has_data(self) -> bool:
+        return any(path.is_dir() for path in self.data_directory.glob("member/*"))
 
-    def has_write_ahead_log(self) -> bool:
-        return bool(self.list_log_segments())
-
-    def archive_data(self) -> None:
-        (self.data_directory / "member").rename(self.data_directory / f"replaced-{time.time_ns()}")
+    def discard_data(self, should_archive: bool) -> None:
+        """Atomically empty the stopped member. With `should_archive`, keep its files unless an archive exists."""
+        archive_path, discarded_path = (self.data_directory / name for name in ("before-upgrade", "discarded"))
+        shutil.rmtree(discarded_path, ignore_errors=True)
+        if (path := self.data_directory / "member").exists():
+            path.rename(archive_path if should_archive and not archive_path.exists() else discarded_path)
+        shutil.rmtree(discarded_path, ignore_errors=True)
 
 
 def find_etcd() -> str:
@@ -77,7 +76,8 @@ def find_etcd() -> str:
 
 
 def parse_cluster_token(member_name: str) -> str:
-    return member_name.partition("-")[2] or DEFAULT_CLUSTER_TOKEN
+    """Return an empty string if the name has no token, as after a rejoin or before release 0.4.0."""
+    return member_name.partition("-")[2]
 
 
 def build_member_command(
@@ -85,11 +85,12 @@ def build_member_command(
 ) -> list[str]:
     """Bootstrap a cluster of all members with `cluster_token`, or join the one that has exactly `joined_peer_urls`.
 
-    etcd ignores the `initial-*` options once the member has a write-ahead log. It does not store the token, so the
-    initial names contain it for the members that start later.
+    With neither, restart from the member's data. If that is incomplete, etcd exits, because it has no peer to ask.
+    etcd does not store the token, so the initial names contain it for the members that start later.
     """
     suffix = f"-{cluster_token}" if cluster_token else ""
     names = {f"https://{address}": f"{index}{suffix}" for index, address in enumerate(member.peer_addresses)}
+    initial_peer_urls = names if cluster_token else joined_peer_urls or [member.peer_url]
     options = {
         "name": names[member.peer_url],
         "data-dir": member.data_directory,
@@ -97,9 +98,12 @@ def build_member_command(
         "advertise-client-urls": f"https://{member.endpoints[member.index]}",
         "listen-peer-urls": f"https://{get_host(member.listen_address)}:{get_port(member.peer_url)}",
         "initial-advertise-peer-urls": member.peer_url,
-        "initial-cluster": ",".join(f"{names.get(url, url)}={url}" for url in joined_peer_urls or names),
+        "initial-cluster": ",".join(f"{names.get(url, url)}={url}" for url in initial_peer_urls),
         "initial-cluster-state": "new" if cluster_token else "existing",
-        "initial-cluster-token": cluster_token or DEFAULT_CLUSTER_TOKEN,
+        "initial-cluster-token": cluster_token or "unused",
+        # The check refuses an addition while any member is down. Members are replaced only while a quorum serves.
+        "strict-reconfig-check": "false",
+        "snapshot-count": 10_000,  # Bounds the log that a joining member replays.
         "pre-vote": "true",
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "5m",
@@ -118,46 +122,27 @@ def build_member_command(
     return [find_etcd(), *(f"--{name}={value}" for name, value in options.items())]
 
 
-def remove_member(member: MemberConfig, endpoint: str) -> None:
-    for entry in post_request(member, endpoint, "cluster/member/list", {})["members"]:
-        if member.peer_url in entry["peerURLs"]:
-            post_request(member, endpoint, "cluster/member/remove", {"ID": entry["ID"]})
-
-
-def replace_member(member: MemberConfig, endpoint: str) -> list[str]:
-    """Give the stopped `member` a new member id, through `endpoint`. Return the peer URLs of the resulting members.
-
-    A member without its log has forgotten its votes and acknowledgements, so its old id must never vote again.
-    The removal needs a quorum. Before etcd 3.5.30, the addition needs every other member connected for 5 seconds.
-    So if two members are lost, both are removed before either is added, and the first joins a smaller cluster.
-    """
-    remove_member(member, endpoint)
-    members = post_request(member, endpoint, "cluster/member/add", {"peerURLs": [member.peer_url]})["members"]
-    return [url for entry in members for url in entry["peerURLs"]]
-
-
 def send_request(
     member: MemberConfig, address: str, path: str, body: str | None, timeout_seconds: float
 ) -> tuple[http.client.HTTPResponse, str]:
     """POST `body`, or GET if it is None, with the credentials of `member`. Return the response and its body."""
     context = create_etcd_ssl_context(member.ca_certificate, member.certificate, member.private_key)
     try:
-        with closing(http.client.HTTPSConnection(address, timeout=timeout_seconds, context=context)) as connection:
-            connection.request("GET" if body is None else "POST", path, body)
+        with closing(
+            http.client.HTTPSConnection(address, timeout=CONNECT_TIMEOUT_SECONDS, context=context)
+        ) as connection:
+            connection.connect()
+            connection.sock.settimeout(timeout_seconds)
+            # With this header, a member without a leader fails at once.
+            connection.request("GET" if body is None else "POST", path, body, {"Grpc-Metadata-hasleader": "true"})
             response = connection.getresponse()
             return response, response.read().decode()
     except (OSError, http.client.HTTPException) as error:
         raise UnavailableError(f"etcd {address}: {error}") from error
 
 
-def post_request(
-    member: MemberConfig,
-    endpoint: str,
-    path: str,
-    request: dict[str, Any],
-    timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
-) -> Any:
-    response, body = send_request(member, endpoint, f"/v3/{path}", json.dumps(request), timeout_seconds)
+def post_request(member: MemberConfig, endpoint: str, path: str, request: dict[str, Any]) -> Any:
+    response, body = send_request(member, endpoint, f"/v3/{path}", json.dumps(request), REQUEST_TIMEOUT_SECONDS)
     if response.status != http.HTTPStatus.OK:
         raise UnavailableError(f"etcd {endpoint}: {body.strip()}")
     return json.loads(body)

@@ -9,6 +9,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -16,6 +17,8 @@ from typing import Literal, TypeAlias
 
 import msgspec
 import psutil
+
+from coded_kmeans.errors import CodedKMeansError
 
 ProcessState: TypeAlias = Literal["running", "paused", "stopped"]
 
@@ -92,18 +95,18 @@ class LocalProcess:
             pass
         return ProcessStatus(self.index, None, "stopped", str(self.data_directory))
 
-    def get_log_size(self) -> int:
-        return self.log_path.stat().st_size if self.log_path.exists() else 0
-
-    def read_log(self, offset: int) -> str:
+    def read_log_tail(self) -> str:
         if not self.log_path.exists():
             return ""
         with self.log_path.open("rb") as log_file:
-            log_file.seek(offset)
+            log_file.seek(max(0, self.log_path.stat().st_size - _LOG_TAIL_BYTES))
             return log_file.read().decode(errors="replace").strip()
 
-    def read_log_tail(self) -> str:
-        return self.read_log(max(0, self.get_log_size() - _LOG_TAIL_BYTES))
+    def create_start_error(self, problem: str) -> CodedKMeansError:
+        return CodedKMeansError(f"{self.directory} {problem}. End of {self.log_path}:\n{self.read_log_tail()}")
+
+    def build_module_command(self, module: str) -> list[str]:
+        return [sys.executable, "-P", "-m", module, str(self.directory / "config.toml")]
 
 
 def _is_exiting(handle: psutil.Process) -> bool:

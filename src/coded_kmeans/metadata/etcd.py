@@ -7,10 +7,11 @@ unknown. Its outcome counts once a majority has its receipt.
 """
 
 import asyncio
+import hashlib
 import secrets
 import ssl
 from base64 import b64decode, b64encode
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 
 import aiohttp
 import msgspec
@@ -46,6 +47,8 @@ class EtcdStore:
         self._endpoints = list(endpoints)
         """The members whose responses counted last are first."""
         self._ssl_context = ssl_context
+        self._cluster_id: str | None = None
+        """That of the last response of a majority."""
         self._session: aiohttp.ClientSession | None = None
         self._session_bytes = 0
         self._closing_tasks: set[asyncio.Task[None]] = set()
@@ -90,7 +93,8 @@ class EtcdStore:
                 raise _create_divergence_error(endpoint)
             return None
         revision = int(response["header"]["revision"])
-        await self._confirm_receipt(MemberResponse(endpoint, revision, response["responses"][-1]["response_range"]))
+        receipt = response["responses"][-1]["response_range"] | {"header": response["header"]}
+        await self._confirm_receipt(MemberResponse(endpoint, revision, receipt))
         return revision if response.get("succeeded") else None
 
     async def grant_lease(self, ttl_seconds: int) -> int:
@@ -139,6 +143,13 @@ class EtcdStore:
         healthy_endpoints = {each.endpoint for each in responses}
         return {each: each in healthy_endpoints for each in sorted(self._endpoints)}
 
+    async def compute_digest(self, revision: int) -> bytes:
+        """Return the SHA-256 of the entries at `revision`."""
+        digest = hashlib.sha256()
+        async for entry in self._iterate_range(*get_key_range("", "", ""), revision=revision):
+            digest.update(msgspec.msgpack.encode(entry))
+        return digest.digest()
+
     async def _confirm_receipt(self, receipt: MemberResponse) -> None:
         request = _RECEIPT_REQUEST | {"revision": str(receipt.revision)}
         if receipt not in await self._collect_responses("kv/range", request, [receipt]):
@@ -153,23 +164,31 @@ class EtcdStore:
         return response.endpoint, int(response.message["header"]["raft_term"])
 
     async def _read_range(self, start: bytes, end: bytes, limit: int | None = None) -> list[Entry]:
-        """Read in pages, all at the first page's revision."""
-        entries: list[Entry] = []
-        page_size = min(limit or _PAGE_ENTRY_COUNT, _PAGE_ENTRY_COUNT)
+        return [entry async for entry in self._iterate_range(start, end, limit)][:limit]
+
+    async def _iterate_range(
+        self, start: bytes, end: bytes, limit: int | None = None, revision: int = 0
+    ) -> AsyncIterator[Entry]:
+        """Read pages until they have `limit` entries, all at `revision` or, if that is 0, at the first page's."""
+        entry_count, page_size = 0, min(limit or _PAGE_ENTRY_COUNT, _PAGE_ENTRY_COUNT)
         request: Message = {"key": _encode_bytes(start), "range_end": _encode_bytes(end), "limit": page_size}
+        if revision:
+            request["revision"] = str(revision)
         while True:
             try:
                 response = await self._post_hedged("kv/range", request)
             except _ResponseTooLargeError:
                 request["limit"] = max(1, request["limit"] // 4)
                 continue
-            entries += (
-                Entry(b64decode(item["key"]).decode(), b64decode(item.get("value", "")), int(item["mod_revision"]))
-                for item in response.message.get("kvs", ())
-            )
-            if not response.message.get("more") or (limit and len(entries) >= limit):
-                return entries[:limit]
-            request["key"] = _encode_bytes(entries[-1].key.encode() + b"\0")
+            items = response.message.get("kvs", ())
+            entry_count += len(items)
+            for item in items:
+                yield Entry(
+                    b64decode(item["key"]).decode(), b64decode(item.get("value", "")), int(item["mod_revision"])
+                )
+            if not response.message.get("more") or (limit and entry_count >= limit):
+                return
+            request["key"] = _encode_bytes(b64decode(items[-1]["key"]) + b"\0")
             request.setdefault("revision", str(response.revision))
 
     async def _post_hedged(self, path: str, request: Message) -> MemberResponse:
@@ -233,7 +252,15 @@ class EtcdStore:
                 task.cancel()
             await asyncio.gather(*tasks.values(), return_exceptions=True)
         self._endpoints.sort(key=lambda endpoint: all(each.endpoint != endpoint for each in majority))
+        if path == "kv/range":
+            self._check_cluster_id(majority[0].cluster_id)
         return majority
+
+    def _check_cluster_id(self, cluster_id: str | None) -> None:
+        """Fail the first request to a new store, because its revisions and leases are those of the previous one."""
+        previous_id, self._cluster_id = self._cluster_id, cluster_id
+        if previous_id not in (None, cluster_id):
+            raise UnavailableError(f"etcd cluster {cluster_id} has replaced cluster {previous_id}")
 
     async def _query_member(self, endpoint: str, path: str, request: Message, revision: int) -> MemberResponse:
         """A positive `revision` is the one to read."""

@@ -18,9 +18,14 @@ class MemberResponse:
     """The revision that was read."""
     message: Message
 
+    @property
+    def cluster_id(self) -> str | None:
+        cluster_id: str | None = self.message.get("header", {}).get("cluster_id")
+        return cluster_id
+
     def has_same_contents(self, other: "MemberResponse") -> bool:
         """Later pages are read at `revision`, so it is part of the contents of an incomplete response."""
-        if self.message.get("more") and self.revision != other.revision:
+        if self.cluster_id != other.cluster_id or (self.message.get("more") and self.revision != other.revision):
             return False
         return all(self.message.get(field) == other.message.get(field) for field in ("kvs", "more"))
 

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import NamedTuple, Protocol
 
-SUPPORTED_ETCD_RELEASES = "etcd 3.5.8 or later, or etcd 3.4 built with Go 1.13 or later"
+SUPPORTED_ETCD_RELEASES = "etcd 3.4 built with Go 1.13 or later (3.5.8 or later is accepted, but untested)"
 MAXIMUM_VALUE_BYTES = 3 * 2**20
 """The gateway of older etcd releases limits a response to 4 MiB."""
 

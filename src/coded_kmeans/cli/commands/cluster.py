@@ -1,5 +1,6 @@
 """`coded-kmeans cluster ...`, `coded-kmeans worker` and `coded-kmeans coordinator`."""
 
+import itertools
 import os
 import sys
 import time
@@ -24,6 +25,8 @@ if TYPE_CHECKING:
 SECONDS_PER_DAY = 86400
 FOREGROUND_POLL_SECONDS = 1.0
 RESTART_DELAY_SECONDS = 2.0
+ROUNDS_PER_MEMBER_PROBE = 5
+ROUNDS_PER_CONTENT_COMPARISON = 1800
 
 WorkerIndex = Annotated[int, typer.Argument(metavar="INDEX", min=0, help="The index of the worker.")]
 ConfigFile = Annotated[Path, typer.Option("--config", help="The process's configuration file.")]
@@ -138,9 +141,8 @@ def start_cluster(
         try:
             state = "listening" if is_bundle else "ready"
             print(f"Cluster {format_value(directory)} is {state}" + ("" if detach else "; Ctrl-C stops it"), flush=True)
-            while restart:
-                time.sleep(RESTART_DELAY_SECONDS)
-                _restart_stopped_processes(cluster)
+            if restart:
+                _supervise_processes(cluster)
             while not detach and _has_live_process(cluster):
                 time.sleep(FOREGROUND_POLL_SECONDS)
         finally:
@@ -234,12 +236,20 @@ def start_coordinator(config_file: ConfigFile) -> None:
     run_coordinator(config_file)
 
 
-def _restart_stopped_processes(cluster: "LocalCluster") -> None:
-    processes = cluster.get_processes()
-    if stopped := [f"{kind}/{each.index}" for kind in processes for each in processes[kind] if each.pid is None]:
-        print(f"Restarting {format_value(stopped)}", file=sys.stderr, flush=True)
+def _supervise_processes(cluster: "LocalCluster") -> None:
+    """Restart the processes that exit, and repair the etcd members that do not serve, until interrupted."""
+    for round_number in itertools.count(1):
+        time.sleep(RESTART_DELAY_SECONDS)
+        processes = cluster.get_processes()
+        should_compare_contents = round_number % ROUNDS_PER_CONTENT_COMPARISON == 0
         try:
-            cluster.start(detach=False)
+            if stopped := [
+                f"{kind}/{each.index}" for kind in processes for each in processes[kind] if each.pid is None
+            ]:
+                print(f"Restarting {format_value(stopped)}", file=sys.stderr, flush=True)
+                cluster.start(detach=False, should_compare_contents=should_compare_contents)
+            elif round_number % ROUNDS_PER_MEMBER_PROBE == 0:
+                cluster.repair_members(detach=False, should_compare_contents=should_compare_contents)
         except (CodedKMeansError, OSError) as error:  # The other processes keep running.
             print(f"The restart failed: {error}", file=sys.stderr, flush=True)
 
