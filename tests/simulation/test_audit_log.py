@@ -1,21 +1,27 @@
 """The audit log survives whatever its actions survive, and shows no action that a recovery has dropped."""
 
+import errno
 from contextlib import ExitStack
+from contextvars import copy_context
+from unittest import mock
 
 import pytest
 
 from coded_kmeans.api.audit import AuditEntry
 from coded_kmeans.api.audit_copies import decode_segment, is_segment_name, parse_pending_key, parse_segment_prefix
 from coded_kmeans.api.records import encode_record
+from coded_kmeans.client.transfer import upload
 from coded_kmeans.coordinator.audit import log, segment_merge, segment_repair
 from coded_kmeans.coordinator.audit.stored_entries import RETENTION_SECONDS
 from coded_kmeans.coordinator.state.audit import format_time_key
 from coded_kmeans.coordinator.state.catalog import AUDIT_PREFIX, PENDING_AUDIT_PREFIX, Catalog
 from coded_kmeans.coordinator.state.cluster.suspects import SuspectRecord, format_suspect_key
 from coded_kmeans.errors import UnavailableError
+from tests.simulation import defects
 from tests.simulation.cluster import EPOCH_SECONDS
+from tests.simulation.disk import SimulatedDisk
 from tests.simulation.metadata import MemoryStore
-from tests.simulation.recovery import start_recovery_cluster
+from tests.simulation.recovery import ROWS, start_recovery_cluster
 from tests.simulation.test_unconfirmed_changes import back_up_metadata, restore_metadata, run_coroutine
 
 OLD_JOB_ID = "0" * 16
@@ -151,6 +157,19 @@ def test_entry_survives_the_loss_of_the_store_and_a_disk_directly_after_its_conf
         assert list_actions(cluster) == ["create", "upload", *actions]
 
 
+@pytest.mark.parametrize("seed", range(2))
+def test_entry_of_a_rejection_has_its_copies_before_the_refusal(seed, monkeypatch):
+    monkeypatch.setattr(upload, "encode_rows", defects.encode_with_defect)
+    with start_recovery_cluster(seed, coordinator_count=2) as cluster:
+        job_id, variables = cluster.create_job(), copy_context()
+        variables.run(defects.current_defect.set, "range")
+        task = variables.run(cluster.start_call, "b", "upload", job_id, ROWS["b"], name="rows")
+        cluster.run_until(task.done)
+        assert "failed its validation" in str(task.exception())
+        lose_store(cluster, emptied_indexes=[0])
+        assert list_actions(cluster)[:3] == ["create", "upload", "reject_upload"]
+
+
 def test_entry_of_a_deletion_after_the_retention_period_survives():
     with start_recovery_cluster() as cluster:
         job_id = cluster.create_job()
@@ -279,7 +298,7 @@ def test_worker_stores_no_record_without_its_entry():
 
         def refuse_entries(name, data):
             if name.startswith("audit/"):
-                raise OSError(5, "Input/output error")
+                raise OSError(errno.EIO, "Input/output error")
             write_object(name, data)
 
         disk.write = refuse_entries
@@ -313,14 +332,15 @@ def test_listing_is_refused_while_too_few_workers_can_return_their_segments():
         cluster.create_job()
         wait_for_equal_copies(cluster)
         lose_store(cluster)
-        for disk in cluster.disks:
-            disk.read = lambda name, read=disk.read: (
-                (_ for _ in ()).throw(OSError(24, "")) if "audit/" in name else read(name)
-            )
-        with pytest.raises(UnavailableError):
+        read_object = SimulatedDisk.read
+
+        def refuse_segments(disk, name):
+            if is_segment_name(name):
+                raise OSError(errno.EMFILE, "Too many open files")
+            return read_object(disk, name)
+
+        with mock.patch.object(SimulatedDisk, "read", refuse_segments), pytest.raises(UnavailableError):
             list_entries(cluster)
-        for disk in cluster.disks:
-            del disk.read
         cluster.advance_time(35)
         assert list_actions(cluster) == ["create", "upload"]
 

@@ -43,6 +43,16 @@ def test_commits_leave_space_for_a_tombstone(store, tmp_path):
     assert store.read(format_commit_name(JOB_ID, 0)) == store.read(format_tombstone_name(JOB_ID)) == b"record"
 
 
+def test_entries_of_download_requests_leave_space_for_a_commit_and_its_entry(store):
+    with pytest.raises(OSError, match="No space"):
+        for index in range(RESERVE_BYTES // 4096):
+            store.write(f"audit/event-{0:019}-{index:016x}", b"entry")
+    assert index > 50
+    for name in (f"audit/change-{0:019}-{0:016x}", format_commit_name(JOB_ID, 1)):
+        store.write(name, b"record")
+        assert store.read(name) == b"record"
+
+
 def test_freed_space_refills_the_reserve_before_it_takes_shares(store, tmp_path):
     store.write(format_tombstone_name(JOB_ID), b"record")
     store.delete([f"{JOB_ID}/rows-0"])
