@@ -112,11 +112,11 @@ class Workload:
     def _find_listed_names(self, status, holder, change_count):
         """Return the uploads' names. They must equal the manifests at some time after `change_count` changes."""
         uploads = {upload.name: upload for upload in self._scenario.uploads}
-        candidates = [
-            [each.name for each in manifests]
-            for manifests in self._cluster.previous_manifests[self.job_id][change_count:]
-        ]
-        candidates.append(self._list_manifest_names())
+        history = [[each.name for each in manifests] for manifests in self._cluster.previous_manifests[self.job_id]]
+        candidates = [*history[change_count:], self._list_manifest_names()]
+        lacks_quorum = re.search("too few workers have stored|responsive workers", status.reason or "")
+        if lacks_quorum and status.state != "open" and status.sealed_at is None:
+            candidates += reversed(history[:change_count])  # A closed job may omit uploads that no response has shown.
         for names in candidates:
             if list(status.uploads) == [
                 UploadReceipt(each.holder, each.name if holder in (None, each.holder) else "", len(each.rows))
@@ -133,11 +133,9 @@ class Workload:
         status = await call_until_answered(client.get_status, self.job_id)
         assert status.committed_iteration >= committed_iteration, f"{status} precedes iteration {committed_iteration}"
         self._committed_iteration = max(self._committed_iteration, status.committed_iteration)
-        if status.state != "open" and re.search("too few workers have stored|responsive workers", status.reason or ""):
-            change_count = 0  # Without a quorum, a closed job's status may omit uploads that no response has shown.
         names = self._find_listed_names(status, holder, change_count)
         assert shown_names - self._withdrawal_states.keys() <= set(names), f"{status} lacks one of {shown_names}"
-        self._shown_names.update(names)
+        self._shown_names.update(each.name for each in status.uploads if each.name)
         assert len(set(names)) == len(names) and acknowledged_names <= set(names), f"{status}: {acknowledged_names}"
         for name in names:  # The status may precede a withdrawal that ended during the request.
             outcomes = earlier_outcomes if name in self._withdrawal_states else self._is_acknowledged
