@@ -109,6 +109,7 @@ Each file records one design decision: the problem, the options with their figur
 - [output-directories.md](output-directories.md): Replacing a result's files as a whole
 - [table-readers.md](table-readers.md): Reading CSV and Parquet quickly
 - [input-validation.md](input-validation.md): Inputs that changed the rows silently
+- [export-manifests.md](export-manifests.md): Record counts that prove that an input is complete
 - [csv-format.md](csv-format.md): Decimal separators and lines of totals in CSV
 - [csv-summary-lines.md](csv-summary-lines.md): Telling summary lines from records by the probability of their values
 - [feature-transforms.md](feature-transforms.md): One scaling of the features for all holders
