@@ -151,6 +151,7 @@ def test_refused_starts_change_nothing_and_the_result_survives_them(tmp_path):
             shutil.rmtree(directory / "metadata/sqlite")
             files = read_files(directory)
             for arguments in (
+                ("cluster", "up", directory, "--detach"),
                 ("worker", "--config", directory / "workers/0/config.toml"),
                 ("coordinator", *coordinator_option),
                 ("metadata", "restore", "snapshot", *coordinator_option),

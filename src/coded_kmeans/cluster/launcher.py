@@ -14,6 +14,7 @@ import psutil
 
 from coded_kmeans.api.config import CoordinatorConfig, WorkerConfig, load_config
 from coded_kmeans.cluster.addresses import is_listening
+from coded_kmeans.cluster.configuration_check import check_stored_configurations
 from coded_kmeans.cluster.etcd import MemberConfig
 from coded_kmeans.cluster.etcd_supervisor import MemberSupervisor
 from coded_kmeans.cluster.process import LocalProcess, ProcessStatus
@@ -66,6 +67,7 @@ class LocalCluster:
         to start, the others keep running. After MemberStartError, the caller should not stop them.
         The etcd members are repaired as by `repair_members`.
         """
+        check_stored_configurations(self.directory)
         _raise_open_file_limit()
         with self._lock_cluster():
             process_group = None if detach else self._start_watchdog()
