@@ -176,6 +176,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [The previous night's `labels.parquet` stayed if it was damaged or saved again](bugs/rewritten-label-table-stays.md) |
 | fixed | [A row that was appended while the last segments were sent was omitted](bugs/row-appended-during-transfer.md) |
 | fixed | [Masked values from a `RowSource` skip the bounds check and the scaling](bugs/row-source-ignores-masks.md) |
+| fixed | [An edited `privacy_threshold` was accepted, and earlier results failed](bugs/edited-threshold-is-accepted.md) |
 | fixed | [`score` gave fraud an ordinary cluster's label when its center was withheld](bugs/score-mislabels-withheld-clusters.md) |
 | fixed | [`score` read `"25,000"` as 25.0](bugs/score-reads-outliers-as-small-amounts.md) |
 | fixed | [k-means++ depends on the holders' names if two sort keys collide](bugs/seeding-key-collision.md) |
