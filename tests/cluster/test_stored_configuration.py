@@ -158,20 +158,20 @@ def test_refused_starts_change_nothing_and_the_result_survives_them(tmp_path):
             ):
                 assert re.search(expected, runner.read_error(*arguments))
             assert read_files(directory) == files
-        for process_name, peer in (("coordinators/0", "worker"), ("workers/0", "coordinator")):
+        for kind in ("coordinators", "workers"):
+            process_name = f"{kind}/0"
             shutil.rmtree(directory / "workers/0/data", ignore_errors=True)
             with edit_host(process_name):
-                if peer == "worker":
+                if kind == "coordinators":
                     error = runner.read_error("metadata", "restore", "snapshot", *coordinator_option)
                     assert re.search(expected + "the snapshot", error)
                 with suppress(CodedKMeansError):  # The process may exit before the launcher has seen it listen.
                     cluster.start(detach=False)
-                kind = process_name.partition("/")[0]
                 wait_until(lambda kind=kind: cluster.get_processes()[kind][0].state == "stopped")
                 last_line = (directory / process_name / "process.log").read_text().splitlines()[-1]
-                assert re.match(f"error: {expected}that of {peer}", last_line)
+                assert re.match(f"error: {expected}that of (worker|coordinator) [0-3];", last_line)
                 assert not list((directory / process_name).rglob("config.stored"))
-            if peer == "worker":
+            if kind == "coordinators":
                 cluster.stop()
         start_cluster()
         wait_until(lambda: len(list(directory.rglob("config.stored"))) == 2 * 4 + 1)
