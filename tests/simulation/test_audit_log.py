@@ -228,6 +228,7 @@ def test_unconfirmed_change_that_a_recovery_keeps_has_its_entry():
         job_id = cluster.create_job()
         store_only_on_first_worker(cluster, "admin", "cancel_job", job_id)
         cluster.workers[0].start()
+        cluster.workers[1].kill()  # The reconciliation now needs the report of worker 0.
         cluster.coordinators[0].start()
         assert cluster.get_status(job_id).state == "cancelled"
         assert list_actions(cluster) == ["create", "upload", "cancel"]
@@ -289,6 +290,17 @@ def test_unconfirmed_change_that_a_snapshot_contains_is_shown_as_undone():
         assert cluster.get_status(job_id).state == "open"
         wait_for_equal_copies(cluster)
         assert list_actions(cluster) == ["create", "upload", "undone delete", "upload"]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_unconfirmed_change_does_not_make_the_preceding_one_unconfirmed(seed):
+    with start_recovery_cluster(seed, coordinator_count=2) as cluster:
+        job_id = cluster.create_job("", cutoff=cluster.get_datetime(50))
+        cluster.call("admin", "extend_job", job_id, cluster.get_datetime(90))
+        with cluster.stop_machines(cluster.workers):
+            with pytest.raises(UnavailableError):
+                cluster.call("admin", "cancel_job", job_id)
+            assert list_actions(cluster, job_id) == ["create", "extend", "unconfirmed cancel"]
 
 
 def test_worker_stores_no_record_without_its_entry():

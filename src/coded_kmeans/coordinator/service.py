@@ -83,7 +83,7 @@ class Coordinator:
                 report_jobs = self._recovery.confirmation.report_durable_jobs
                 tasks.create_task(repeat_forever(report_jobs, ChangeSignal(), PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._update_metrics, ChangeSignal(), RENEWAL_SECONDS))
-                tasks.create_task(repeat_forever(self._audit_log.maintain_log, ChangeSignal(), MAINTENANCE_SECONDS))
+                tasks.create_task(repeat_forever(self._audit_log.maintain_log, view.changed, MAINTENANCE_SECONDS))
         finally:
             context.registry.close()
             with contextlib.suppress(UnavailableError, TimeoutError):

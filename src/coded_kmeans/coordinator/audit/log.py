@@ -54,7 +54,7 @@ class AuditLog:
         self._merge_lock, self._loop = asyncio.Lock(), asyncio.get_running_loop()
         self._pending_keys: set[str] = set()
         """Those of the last round of maintenance."""
-        self._next_expiry_time = 0.0
+        self._next_round_time = self._next_expiry_time = 0.0
 
     def _get_state(self) -> _MergeState:
         context = self._context
@@ -92,7 +92,13 @@ class AuditLog:
         return merged_end
 
     async def maintain_log(self) -> None:
-        """Call this every MAINTENANCE_SECONDS."""
+        """Call this after each change of the view, and at least every MAINTENANCE_SECONDS."""
+        self._outbox.track_changes()
+        if self._loop.time() >= self._next_round_time:
+            self._next_round_time = self._loop.time() + MAINTENANCE_SECONDS
+            await self._run_round()
+
+    async def _run_round(self) -> None:
         context, state = self._context, self._get_state()
         if not context.view.is_reconciled or not (state.is_complete or self._copies.has_read_quorum()):
             return

@@ -29,6 +29,7 @@ from coded_kmeans.coordinator.audit.outcomes import has_conflict, is_in_effect
 from coded_kmeans.coordinator.audit.stored_entries import END_KEY, find_first_retained_key, read_range
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
+from coded_kmeans.coordinator.recovery.record_table import ExpectedRecords
 from coded_kmeans.coordinator.state.catalog import AUDIT_PREFIX, PENDING_AUDIT_PREFIX, TRANSACTION_SIZE
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
@@ -59,6 +60,8 @@ class Outbox:
         """By the name of an independent record, or by scope for the other records."""
         self._absence_times: dict[str, float] = {}
         """By key, when the change was first found not to be in effect."""
+        self._first_records: dict[str, ExpectedRecords] = {}
+        """By key, the records of the first view with the change. Those of a later view may never get copies."""
 
     def _get_entries(self) -> dict[str, _PendingEntry]:
         view = self._context.view
@@ -147,17 +150,31 @@ class Outbox:
         version = self._context.view.audit_version
         return [key for key, each in self._get_entries().items() if each.revision <= version]
 
-    def _count_record_copies(self, entry: StoredEntry) -> int:
-        """Return the number of workers of each group, up to Q, that have held the records of the entry's change."""
-        records = self._publisher.table.get_records(scope := entry.job_id or CLUSTER_SCOPE)
-        selected = {
+    def _select_records(self, entry: StoredEntry) -> ExpectedRecords:
+        """Return the view's records that imply the entry's change. A tombstone implies only the deletion."""
+        if entry.job_id in self._context.view.tombstones and entry.action != "delete":
+            return {}
+        records = self._publisher.table.get_records(entry.job_id or CLUSTER_SCOPE)
+        return {
             version: record
             for version, record in records.items()
             if version.name == entry.subject or parse_object_name(version.name)[1] not in _INDEPENDENT_KINDS
         }
-        return self._publisher.count_copies(scope, selected)
 
-    def _find_outcome(self, pending: _PendingEntry) -> Outcome:
+    def track_changes(self) -> None:
+        """Call this after each change of the view."""
+        pending, view = self._get_entries(), self._context.view
+        self._first_records = {key: each for key, each in self._first_records.items() if key in pending}
+        for key in set(self.list_keys()).difference(self._first_records):
+            if (entry := pending[key].entry).is_change and is_in_effect(view, entry):
+                self._first_records[key] = self._select_records(entry)
+
+    def _count_record_copies(self, key: str, entry: StoredEntry) -> int:
+        """Return the number of workers of each group, up to Q, that have held the records of the entry's change."""
+        scope, candidates = entry.job_id or CLUSTER_SCOPE, (self._select_records(entry), self._first_records.get(key))
+        return max((self._publisher.count_copies(scope, each) for each in candidates if each), default=0)
+
+    def _find_outcome(self, key: str, pending: _PendingEntry) -> Outcome:
         """Ignores conflicts."""
         context, entry = self._context, pending.entry
         if not is_in_effect(context.view, entry):
@@ -165,10 +182,9 @@ class Outbox:
         counts = context.count_members(self._copies.get_locations(pending.object_name))
         if not entry.is_change or min(counts) >= context.read_quorum:
             return "confirmed"
-        if entry.job_id in context.view.tombstones and entry.action != "delete":
-            # No record remains. A recovery drops only a change that at most S members of each group hold.
-            return "confirmed" if max(counts) > context.cluster.fault_threshold else "unconfirmed"
-        return "confirmed" if self._count_record_copies(entry) >= context.read_quorum else "unconfirmed"
+        if not self._select_records(entry) and max(counts) > context.cluster.fault_threshold:
+            return "confirmed"  # A recovery drops only a change that at most S members of each group hold.
+        return "confirmed" if self._count_record_copies(key, entry) >= context.read_quorum else "unconfirmed"
 
     async def _list_conflicting_keys(self, entries: Mapping[str, StoredEntry], keys: Iterable[str]) -> set[str]:
         """Return those of `keys` that conflict with a later one of `entries`, or of the store's confirmed entries."""
@@ -199,7 +215,7 @@ class Outbox:
     async def encode_outcomes(self, keys: Collection[str]) -> EncodedEntries:
         """Return the entries of `keys` with their current outcomes. The store must have every later settled entry."""
         pending, view = self._get_entries(), self._context.view
-        entries = {key: replace(pending[key].entry, outcome=self._find_outcome(pending[key])) for key in keys}
+        entries = {key: replace(pending[key].entry, outcome=self._find_outcome(key, pending[key])) for key in keys}
         effective = {key: pending[key].entry for key in self.list_keys() if is_in_effect(view, pending[key].entry)}
         for key in await self._list_conflicting_keys(effective, entries.keys() & effective.keys()):
             entries[key] = replace(entries[key], outcome="undone")
@@ -213,7 +229,15 @@ class Outbox:
             return False
         if not is_in_effect(context.view, entry):
             return now >= self._absence_times.setdefault(key, now) + UNDO_DELAY_SECONDS
-        return self._count_record_copies(entry) >= context.cluster.group.quorum
+        quorum, scope = context.cluster.group.quorum, entry.job_id or CLUSTER_SCOPE
+        if self._count_record_copies(key, entry) >= quorum:
+            return True
+        # Of a deleted job, the copies of the entry are the only evidence. They arrive with the tombstone at the latest.
+        return (
+            not self._select_records(entry)
+            and min(context.count_members(self._copies.get_readable_workers())) >= quorum
+            and self._publisher.count_copies(scope, self._publisher.table.get_records(scope)) >= quorum
+        )
 
     async def settle_entries(self) -> None:
         """Move the entries whose outcome is final out of the outbox. The store must have all the workers' entries."""
