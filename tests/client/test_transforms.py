@@ -96,7 +96,9 @@ def test_csv_null_markers(tmp_path, marker):
 
 
 def test_csv_record_of_empty_fields_is_refused_only_if_it_is_ambiguous(tmp_path):
-    assert read_csv(tmp_path, "x,y\n1,2\n,3\n,\n", ["x"]) == [[1, 2], [7, 3]]
+    assert read_csv(tmp_path, "id,x,y\na,1,2\nb,,3\n,,\n", ["x"]) == [[1, 2], [7, 3]]
+    with pytest.raises(InvalidInputError, match="either a blank line or a row of nulls"):
+        read_csv(tmp_path, "x,y\n1,2\n,3\n,\n", ["x"])
     assert read_csv(tmp_path, "x,y\n1,\n\nNA,NA\n,3\n\n") == [[1, 7], [7, 7], [7, 3]]
     assert read_csv(tmp_path, 'x\n1\n""\n', ["x"], ["x"]) == [[1], [7]]
     for text, names in (("x,y\n1,2\n,\n", ["x", "y"]), ("x\n1\n\n", ["x"])):
