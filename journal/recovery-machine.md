@@ -42,12 +42,16 @@ round trips is a change to `machine.py`, which its tests can count. Neither was 
 |---|---|---|
 | Files of the coordinator outside the package that read or pass a generation | 11 | 2, and one that compares a request's id |
 | Lines of `reconciliation.py`, which had the transitions and their I/O | 388 | 260 |
-| Lines of `machine.py` | 0 | 305 |
-| Lines of the package, including the new [fence of replacements](replacement-quorums.md) | 1,898 | 2,224 |
+| Lines of `machine.py` | 0 | 310 |
+| Lines of the package, with about 60 for the [fence of replacements](replacement-quorums.md) and the stored configuration | 1,898 | 2,254 |
 
 **The package was expected to shrink, and did not.** The machine's states, events and instructions take about 130 lines that the old code left implicit, and 20 lines
 moved in from other packages. No mechanism could be deleted: the ballots, the two increases, the job summaries and the votes each have a test that needs them.
 Only the fence of replacements removed one, the fences for revoked spares.
 
-No fault test changed. `tests/coordinator/test_recovery_machine.py` interleaves three callers with faults, and checks the invariants against its own
+The fault tests ran unchanged, as did 120 further seeds of the histories with lost metadata. The new timing made seed 18 of the schedules fail. A closed job's status omitted an
+upload that no response had shown, while full disks refused its manifest. That is the documented behavior, but the checker recognized a missing quorum only by two other pause reasons.
+With the third reason added, that history passed the checks for shown and acknowledged uploads.
+
+`tests/coordinator/test_recovery_machine.py` interleaves three callers with faults, and checks the invariants against its own
 record. It caught 10 of 12 planted changes to the transitions. The other two only marked more workers as unverified, and got a test each.

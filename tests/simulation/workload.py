@@ -114,7 +114,9 @@ class Workload:
         uploads = {upload.name: upload for upload in self._scenario.uploads}
         history = [[each.name for each in manifests] for manifests in self._cluster.previous_manifests[self.job_id]]
         candidates = [*history[change_count:], self._list_manifest_names()]
-        lacks_quorum = re.search("too few workers have stored|responsive workers", status.reason or "")
+        lacks_quorum = re.search(
+            "too few workers have stored|responsive workers|that can store shares", status.reason or ""
+        )
         if lacks_quorum and status.state != "open" and status.sealed_at is None:
             candidates += reversed(history[:change_count])  # A closed job may omit uploads that no response has shown.
         for names in candidates:
