@@ -1,35 +1,23 @@
-"""The offsets are a function of the rows, and each job has its own."""
+"""The offsets are a function of the sampled rows, and each sample has its own."""
 
 import numpy as np
 import pytest
 
-from experiments.seed_leaks import RECOVERY_RATIO, create_parameters
-from tests.privacy.test_offset_key import (
-    FOREIGN_ROW,
-    OWN_ROWS,
-    PARAMETERS,
-    compute_warm_start,
-    enumerate_sampled_row,
-    list_matching_rows,
-)
+from experiments.seed_leaks import RECOVERY_RATIO
+from experiments.warm_start_chains import list_initial_centers, measure_error
+from tests.privacy.test_offset_key import FOREIGN_ROW, OWN_ROWS, PARAMETERS, list_matching_rows
+from tests.starts.support import create_reference
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key has no other secret than that row")
-def test_only_foreign_row_of_a_job_cannot_be_enumerated(monkeypatch):
-    monkeypatch.setattr("coded_kmeans.lloyd.seeding.plan.SAMPLE_ROW_COUNT", 128)
-    assert enumerate_sampled_row(FOREIGN_ROW[None]) != [FOREIGN_ROW.tolist()]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key has no other secret than that row")
-def test_all_holders_of_a_warm_start_together_cannot_enumerate_a_withheld_row():
+def test_only_unknown_row_of_a_sampled_upload_cannot_be_enumerated():
     def compute_start(row):
-        return compute_warm_start(PARAMETERS, row, [OWN_ROWS[:100], OWN_ROWS[100:300]])
+        return create_reference(PARAMETERS, [OWN_ROWS[:200], np.vstack([np.zeros((9, len(row))), row])]).centers
 
     assert list_matching_rows(compute_start, compute_start(FOREIGN_ROW)) != [FOREIGN_ROW.tolist()]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the offsets of different jobs are independent")
-def test_mean_of_a_hundred_perturbations_is_not_the_row():
-    generator, parameters, row = np.random.default_rng(0), create_parameters(2, 8, 2), np.full(8, 4.0)
-    centers = [compute_warm_start(parameters, row, generator.normal(size=(2, 100, 8))) for _ in range(100)]
-    assert np.linalg.norm(np.mean(centers, axis=0) - row) > RECOVERY_RATIO * np.linalg.norm(row)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the offsets of different samples are independent")
+def test_mean_of_a_hundred_runs_of_k_means_plus_plus_is_not_a_row_that_they_all_choose():
+    centers = list_initial_centers(3, None, is_chained=False)
+    assert measure_error(centers[centers.mean(axis=1) > 2].mean(axis=0)) > RECOVERY_RATIO

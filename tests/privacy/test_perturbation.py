@@ -42,9 +42,10 @@ def record_perturbation(data_set_index, key, group=SMALLEST_GROUP, faults=NO_FAU
         for values in ([rows, rows], [0] * (len(rows) + plan.DRAW_BITS) + points, release, counts)
     )
     outputs = runner.run_task(
-        PerturbTask(runner.parameters, len(rows), (sample,), state, 0, 2, release, 100, counts, 10)
+        PerturbTask(runner.parameters, len(rows), (sample,), state, 0, 2, release, 100, counts, 10, release)
     )
-    recorder.record_shares(runner.objects[outputs["centers"]])
+    for kind in ("centers", "fallback"):
+        recorder.record_shares(runner.objects[outputs[kind]])
     return recorder, runner.networks
 
 

@@ -6,6 +6,7 @@ import pytest
 from coded_kmeans.api.tasks import ReseedTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.layout import encode_centers
+from coded_kmeans.lloyd.reference import Fallback
 from coded_kmeans.lloyd.seeding import plan, reseeding
 from coded_kmeans.mpc.primitives.opening import _broadcast
 from coded_kmeans.planning import seeding
@@ -18,7 +19,10 @@ from tests.support.protocol import ALL_FAULTS, NO_FAULTS
 from tests.support.randomness import IdealRandomness
 
 DATA_SETS = [([[0], [1]], [[0], [1]], [1, 1]), ([[1], [1]], [[0], [0]], [2, 0])]
-"""The rows, the centers and the source's counts. Only the second has an empty center, which the row 1 replaces."""
+"""The rows, the centers and the source's counts. Only the second has an empty center, which the row 1 replaces.
+
+Only the first has a withheld center, which its fallback center replaces.
+"""
 
 
 @pytest.fixture(autouse=True)
@@ -34,8 +38,11 @@ def record_reseeding(data_set_index, key, group=SMALLEST_GROUP, faults=NO_FAULTS
     recorder = Recorder(IdealRandomness((data_set_index, key)))
     runner = scenarios.create_task_runner(recorder, group, faults, create_job(2, 1, 1).parameters)
     rows, centers, counts = map(np.array, DATA_SETS[data_set_index])
-    flags = np.zeros(2, int)
-    _, outputs = run_reseeding(runner, [rows], centers, counts, flags, recorder.upload_shares, is_perturbed=False)[-1]
+    flags, options = (
+        np.array([1 - data_set_index, 0]),
+        {"is_perturbed": False, "fallback": Fallback(1 - centers, False)},
+    )
+    _, outputs = run_reseeding(runner, [rows], centers, counts, flags, recorder.upload_shares, **options)[-1]
     for name in outputs.values():
         recorder.record_shares(runner.objects[name])
     return recorder, runner.networks, runner.layout.decode_release(runner.objects[outputs["release"]])
@@ -53,6 +60,8 @@ def test_only_more_than_t_workers_learn_whether_a_center_was_replaced():
 
 
 def test_opening_the_number_of_empty_centers_is_a_leak(monkeypatch):
+    """So is opening the centers after the replacement of the withheld ones."""
+    open_results(monkeypatch, seeding, {"replace_flagged_centers"})
     select_first = reseeding._select_first
 
     def open_and_select(is_empty, round_count):
@@ -61,7 +70,10 @@ def test_opening_the_number_of_empty_centers_is_a_leak(monkeypatch):
         return select_first(is_empty, round_count)
 
     monkeypatch.setattr(reseeding, "_select_first", open_and_select)
-    assert find_distinguishable_stages(record_samples(45), (0,), SMALLEST_GROUP) == {"opened"}
+    assert find_distinguishable_stages(record_samples(45), (0,), SMALLEST_GROUP) == {
+        "opened",
+        "replace_flagged_centers",
+    }
 
 
 def record_projection(data_set_index, key):

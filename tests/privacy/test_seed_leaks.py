@@ -21,7 +21,7 @@ from experiments.seed_leaks import (
 )
 
 FEATURE_COUNT = 8
-each_version = pytest.mark.parametrize(("seeding_version", "is_leaking"), [(1, True), (2, False)])
+each_version = pytest.mark.parametrize(("seeding_version", "is_leaking"), [(1, True), (3, False)])
 
 
 def count_recovered_rows(estimates, rows):
@@ -65,7 +65,7 @@ def test_labels_under_a_withheld_center_of_a_warm_start(seeding_version, is_leak
     holder_rows, row = generator.standard_normal((2, 4000, FEATURE_COUNT)) + shifts, np.full(FEATURE_COUNT, 1.1)
     parameters = create_parameters(seeding_version, FEATURE_COUNT, 2, minimum_cluster_size=4000)
     reference = Reference(parameters, np.array([0 * row, row if origin == "source" else -10 * row]))
-    reference.is_withheld[1] = origin == "source"
+    reference.is_withheld[1], reference.fallback = origin == "source", None
     reference.reseed_centers(np.array([6000, origin == "source"]), list_uploads(holder_rows))
     estimates = estimate_from_labels(reference, holder_rows, 1)
     assert count_recovered_rows(estimates, np.vstack([*holder_rows, row])) == is_leaking

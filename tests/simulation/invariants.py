@@ -13,7 +13,7 @@ from coded_kmeans.coordinator.state.catalog import (
 )
 from coded_kmeans.coordinator.state.uploads.staging import Staging
 
-SHARE_KINDS = ("rows", "centers", "release", "counts", "labels", "totals")
+SHARE_KINDS = ("rows", "centers", "release", "counts", "fallback", "labels", "totals")
 RECONNECT_SECONDS = 3.0
 
 
@@ -108,7 +108,7 @@ class StorageMonitor:
             elif "/commit/" in key:
                 commit = decode_record(value, Commit)
                 self._check(len(commit.releases) == len(commit.centers), f"{key} lacks releases")
-                self._check_quorum(key, commit.centers + commit.releases + commit.labels)
+                self._check_quorum(key, commit.object_names)
 
     def _is_reachable_since(self, worker_index, start_time):
         """Return whether no pause, restart or link fault has kept the worker from a coordinator since `start_time`."""
@@ -124,7 +124,7 @@ class StorageMonitor:
         """Return whether an uncommitted output has lost its quorum, and too few copies are reachable for a repair."""
         cluster, group = self._cluster, self._cluster.config.group
         commits = cluster.read_records(format_data_prefix(key.split("/")[1], "commit/"), Commit)
-        committed = {name for each in commits for name in (*each.centers, *each.releases, *each.labels, each.counts)}
+        committed = {name for each in commits for name in each.object_names}
         members = set(sum(cluster.read_groups(), ())) - cluster.corrupted_workers
         has_update = f"{key.rsplit('/', 2)[0]}/update/000000" in cluster.database.entries
 
@@ -207,7 +207,7 @@ def list_storage_differences(cluster, job_id):
                 record_names = format_commit_name(job_id, 0), format_commit_name(job_id, commit.iteration)
                 expected_names[group_index] |= {name, commit.releases[group_index], *record_names}
             if commit.iteration == job.parameters.iteration_count:
-                expected_names[0].add(commit.counts)
+                expected_names[0] |= {commit.counts, commit.fallback}
             for batch in batches:
                 expected_names[commit.label_groups[batch.index]].add(commit.labels[batch.index])
     differences = [] if job else [f"{each.key} remains" for each in cluster.database.get_range(f"data/{job_id}/")]

@@ -10,7 +10,7 @@ from coded_kmeans import JobSpec
 from coded_kmeans.api.tasks import PerturbTask, ReseedTask, SampleTask, SeedTask
 from coded_kmeans.lloyd.layout import encode_centers, encode_rows
 from coded_kmeans.lloyd.reference import Reference
-from coded_kmeans.lloyd.seeding.plan import SeedingPlan, choose_sampled_rows, count_sampled_rows
+from coded_kmeans.lloyd.seeding.plan import SeedingPlan, choose_sampled_rows, count_omitted_uploads, count_sampled_rows
 from coded_kmeans.planning.sample_tasks import SampleTasks
 from coded_kmeans.planning.seeding import list_reseeding_splits
 from tests.support.lloyd_cases import iterate_reference
@@ -48,6 +48,7 @@ def run_sampling(runner, uploads, store_rows=None, is_reseeding=False):
     Return each task with its outputs, and the first arguments of the tasks that read the sample.
     """
     parameters, uploads, history = runner.parameters, sorted(uploads, key=len), []
+    del uploads[: count_omitted_uploads(parameters, list(map(len, uploads)))]
     row_counts = tuple(map(len, uploads))
     for rows, sampled_count in zip(uploads, count_sampled_rows(parameters, row_counts, is_reseeding), strict=True):
         shares = store_rows(rows) if store_rows else encode_rows(rows, runner.group)
@@ -72,10 +73,13 @@ def run_sampling(runner, uploads, store_rows=None, is_reseeding=False):
 
 def run_perturbation(runner, history, sample, uploads, center_count, counts=None):
     """Extend `history`, whose last task has stored the seed points."""
-    cluster_count, release = runner.parameters.cluster_count, history[-1][1].get("release")
+    cluster_count, (release, fallback) = (
+        runner.parameters.cluster_count,
+        map(history[-1][1].get, ("release", "fallback")),
+    )
     for first in range(0, cluster_count, center_count) if runner.parameters.seeding_version > 1 else ():
         end, row_count = min(first + center_count, cluster_count), sum(map(len, uploads))
-        task = PerturbTask(*sample, history[-1][1]["seeding"], first, end, release, row_count, counts, 10)
+        task = PerturbTask(*sample, history[-1][1]["seeding"], first, end, release, row_count, counts, 10, fallback)
         history.append((task, runner.run_task(task)))
     return history
 
@@ -101,18 +105,23 @@ def run_reseeding(
     is_perturbed=True,
     projects_centers=False,
     minimum_source_count=0,
+    fallback=None,
 ):
-    """As `run_seeding`, for a warm start from a source with these quantized `centers`, `counts` and `flags`."""
+    """As `run_seeding`, for a warm start whose source has these quantized `centers`, `counts` and `flags`.
+
+    It has a new holder, so a `fallback` from a file is perturbed.
+    """
     history, sample = run_sampling(runner, uploads, lambda rows: call_encoder(encode_rows, rows, runner.group), True)
     release = np.column_stack([centers * (1 - flags[:, None]), flags])
     names = [
         runner.store_shares(call_encoder(encode_centers, each, runner.group)) for each in (centers, counts, release)
     ]
+    fallback_name = fallback and runner.store_shares(call_encoder(encode_centers, fallback[0], runner.group))
+    perturbs_fallback = not fallback or fallback.is_from_file
+    options = projects_centers and perturbs_fallback, fallback_name, perturbs_fallback, 10
     splits = list_reseeding_splits(runner.layout, SeedingPlan(*sample[:2]), 1, projects_centers)
     for first, end in itertools.pairwise([0, *splits, None]):
-        task = ReseedTask(
-            *sample, *names, minimum_source_count, first, end, history[-1][1].get("seeding"), projects_centers
-        )
+        task = ReseedTask(*sample, *names, minimum_source_count, first, end, history[-1][1].get("seeding"), *options)
         history.append((task, runner.run_task(task)))
     return run_perturbation(runner, history, sample, uploads, 7, names[1]) if is_perturbed else history
 

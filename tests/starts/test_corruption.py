@@ -8,6 +8,7 @@ import pytest
 from coded_kmeans.api.tasks import CopyTask, OrderTask, PackTask, PerturbTask, ReseedTask, SampleTask, SeedTask
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd.reference import Fallback
 from tests.corruption.attempts import Scenario
 from tests.corruption.campaign import GROUP, list_targets, run_campaign
 from tests.starts.support import create_job, create_reference, create_uploads, run_reseeding, run_seeding
@@ -26,11 +27,12 @@ def run_start():
     parameters = create_job(2, precision_bits=3).parameters
     runner, uploads = TaskRunner(GROUP, parameters), create_uploads(parameters, [9, 9])
     history = run_seeding(runner, uploads, round_count=1)
-    copy = CopyTask(parameters, history[-1][1]["centers"], None)
+    copy = CopyTask(parameters, name := history[-1][1]["centers"], None, fallback=name)
     history.append((copy, runner.run_task(copy)))
     centers = runner.layout.decode_centers(runner.objects[history[-1][1]["centers"]])
     np.testing.assert_array_equal(centers, create_reference(parameters, uploads).quantized_centers)
-    history += run_reseeding(runner, uploads, centers[[0, 0]], np.array([18, 0]), np.zeros(2, int))[-2:]
+    source = centers[[1, 0]], np.array([18, 0]), np.array([1, 0])
+    history += run_reseeding(runner, uploads, *source, fallback=Fallback(centers, is_from_file=False))[-2:]
     return runner, {type(task).__name__: (task, outputs) for task, outputs in history}
 
 

@@ -53,7 +53,7 @@ def check_perturbation(monkeypatch, parameters, sample, points, copy_count):
     return centers
 
 
-@pytest.mark.parametrize("seeding_version", [1, 2])
+@pytest.mark.parametrize("seeding_version", [1, 3])
 @settings(max_examples=20, deadline=None, derandomize=True)
 @given(
     cluster_count=st.integers(1, 5),

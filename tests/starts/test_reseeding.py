@@ -7,9 +7,10 @@ from hypothesis import strategies as st
 
 from coded_kmeans.api.tasks import ReseedTask, SeedTask
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.lloyd.reference import Reference
+from coded_kmeans.lloyd.reference import Fallback, Reference
 from coded_kmeans.lloyd.seeding import plan
 from coded_kmeans.planning.programs import build_program
+from experiments.warm_start_chains import measure_indexes
 from tests.starts.support import (
     create_job,
     create_uploads,
@@ -32,19 +33,24 @@ def check_reseeding(
     group=PACKED_GROUP,
     faults=NO_FAULTS,
     minimum_source_count=0,
+    fallback=None,
     **options,
 ):
-    """Return the reference, whose centers and release the programs have reproduced."""
+    """Return the reference, whose centers, release and fallback the programs have reproduced."""
     centers, counts = np.array(centers), np.array(counts)
     flags = np.zeros(len(centers), bool) if flags is None else flags
-    reference = Reference.create_from_state(parameters, centers, flags | (counts < minimum_source_count), 2)
-    reference.reseed_centers(counts, list_chunked_uploads(uploads), **options)
+    reference = Reference.create_from_state(parameters, centers, flags | (counts < minimum_source_count), 2, fallback)
+    reference.reseed_centers(counts, list_chunked_uploads(uploads), has_new_holder=True, **options)
     runner = TaskRunner(group, parameters, faults=faults)
-    options["minimum_source_count"] = minimum_source_count
+    options |= {"minimum_source_count": minimum_source_count, "fallback": fallback}
     outputs = get_last_outputs(run_reseeding(runner, uploads, centers, counts, flags, **options))
     centers, release = (runner.objects[outputs[kind]] for kind in ("centers", "release"))
     np.testing.assert_array_equal(runner.layout.decode_centers(centers), reference.quantized_centers)
     np.testing.assert_array_equal(runner.layout.decode_release(release), reference.released_quantized_centers)
+    assert ("fallback" in outputs) == bool(reference.fallback) == (parameters.seeding_version > 2)
+    if reference.fallback:
+        fallback_centers = runner.layout.decode_centers(runner.objects[outputs["fallback"]])
+        np.testing.assert_array_equal(fallback_centers, reference.fallback.quantized_centers)
     return reference
 
 
@@ -55,15 +61,38 @@ def check_reseeding(
     precision_bits=st.sampled_from([1, 2, 8, 16, 27]),
     row_counts=st.lists(st.sampled_from([1, 2, 9]), min_size=1, max_size=3),
     seed=st.integers(0, 2**63 - 1),
-    seeding_version=st.sampled_from([2, 2, 1]),
+    seeding_version=st.sampled_from([3, 3, 2, 1]),
+    is_from_file=st.sampled_from([False, True, None]),
 )
-def test_any_job(cluster_count, feature_count, precision_bits, row_counts, seed, seeding_version):
+def test_any_job(cluster_count, feature_count, precision_bits, row_counts, seed, seeding_version, is_from_file):
     parameters = create_job(cluster_count, feature_count, precision_bits, seed=seed).parameters
     parameters = set_seeding_version(parameters, seeding_version)
     centers, *uploads = create_uploads(parameters, [cluster_count, *row_counts], seed)
     generator = np.random.default_rng(seed)
     counts, flags = generator.choice([0, 0, 0, 1, 2**40], cluster_count), generator.random(cluster_count) < 0.3
-    check_reseeding(parameters, uploads, centers, counts, flags)
+    has_fallback = seeding_version > 2 and is_from_file is not None
+    fallback = Fallback(generator.integers(2**precision_bits, size=centers.shape), is_from_file)
+    check_reseeding(parameters, uploads, centers, counts, flags, fallback=fallback if has_fallback else None)
+
+
+@pytest.mark.parametrize(
+    ("is_from_file", "precision_bits", "options"),
+    [(False, 8, {"group": CHECKED_GROUP, "faults": ALL_FAULTS}), (False, 27, {}), (True, 8, {})],
+)
+def test_fallback_replaces_withheld_centers(monkeypatch, is_from_file, precision_bits, options):
+    """Centers 0 and 1 are withheld, 2 and 3 are released, and 4 is empty. Only 1 and 2 have large clusters."""
+    monkeypatch.setattr("tests.starts.support.list_reseeding_splits", lambda *_: [1])
+    parameters, rows = create_job(5, 1, precision_bits).parameters, np.arange(0, 130, 10)[:, None]
+    centers, fallback = np.array([[11], [41], [71], [101], [255]]), np.array([[15], [45], [75], [105], [251]])
+    source = centers, [1, 500, 10, 9, 0], np.arange(5) < 2
+    reference = check_reseeding(
+        parameters, [rows], *source, fallback=Fallback(fallback, is_from_file), projects_centers=True, **options
+    )
+    initial_centers, next_fallback = reference.quantized_centers[:, 0], reference.fallback.quantized_centers[:, 0]
+    assert reference.released_quantized_centers[:, 0].tolist() == [-1, -1, 71, 101, -1]
+    assert (initial_centers[:2].tolist() == [15, 45]) == (not is_from_file)
+    assert (initial_centers == next_fallback)[[0, 1, 2, 4]].all() and not reference.fallback.is_from_file
+    assert is_from_file or next_fallback[3] == 105
 
 
 @pytest.mark.parametrize(("seeding_version", "precision_bits"), [(1, 27), (2, 8)])
@@ -119,15 +148,16 @@ def test_centers_of_large_clusters_never_change():
     assert reference.quantized_centers.tolist() == [[13238, 16300], [35816, 12184], [20271, 40444], [50000, 50000]]
 
 
-def count_exchanged_indexes(large_cluster_size, row_count=10_000):
+def count_exchanged_indexes(row_count):
     """Count the withheld centers, and the clusters whose rows mostly have another label after a warm start."""
     generator, parameters = np.random.default_rng(0), create_job(32, 16, 16, lower_bounds=-8, upper_bounds=8).parameters
     means = generator.normal(0, 0.7, (32, 16))
     uploads = [generator.normal(means[generator.integers(32, size=count)]) for count in (row_count, 80)]
     reference = Reference(parameters, means)
     reference.run_iteration(*([rows] for rows in uploads), is_final=True)
+    reference.fallback = None  # As in a source of seeding version 2.
     source_labels, withheld_count = reference.assign(uploads[0]), reference.is_withheld.sum()
-    reference.reseed_centers(reference.cluster_counts, list_chunked_uploads(uploads), False, large_cluster_size)
+    reference.reseed_centers(reference.cluster_counts, list_chunked_uploads(uploads))
     for _ in range(5):
         reference.run_iteration(uploads)
     labels = reference.assign(uploads[0])
@@ -136,8 +166,15 @@ def count_exchanged_indexes(large_cluster_size, row_count=10_000):
 
 @pytest.mark.parametrize("row_count", [6000, 10_000])
 def test_clusters_with_a_dominant_holder_keep_their_indexes(row_count):
-    withheld_count, exchanged_count = count_exchanged_indexes(10, row_count)
+    withheld_count, exchanged_count = count_exchanged_indexes(row_count)
     assert withheld_count >= 10 and exchanged_count == 0
+
+
+@pytest.mark.parametrize("case", ["4,000 and 80 rows", "minimum_release_size 300"])
+def test_withheld_clusters_keep_their_indexes_later_in_a_chain(case):
+    """Seeding version 2 moved these centers every night. The columns are the withheld and the exchanged clusters."""
+    old, new = (measure_indexes(version, case, seed=0, iteration_count=10)[3:].sum(axis=0) for version in (2, 3))
+    assert new[0] >= 20 and 4 * new[1] < old[1]
 
 
 @pytest.mark.parametrize("rows", [[90, 110], [110, 100, 90, 100]])
@@ -169,9 +206,9 @@ def test_first_four_empty_centers_take_distinct_rows_under_faults(monkeypatch):
 
 
 @pytest.mark.parametrize("cluster_count", [64, 1024])
-def test_cost_at_the_consortiums_size_is_below_that_of_a_task_of_k_means_plus_plus(cluster_count):
+def test_cost_at_the_consortiums_size_is_at_most_about_that_of_a_task_of_k_means_plus_plus(cluster_count):
     parameters = create_job(cluster_count, 32, 16).parameters
     row_count = sum(plan.count_sampled_rows(parameters, [15_000_000] * 40, is_reseeding=True))
     tasks = ReseedTask(parameters, row_count, (), "", "", None), SeedTask(parameters, 32800, (), None, 0, 8)
     reseeding, seeding = (build_program(CONSORTIUM_GROUP, task).predict_cost() for task in tasks)
-    assert reseeding.hop_count < seeding.hop_count and reseeding.sent_bytes < seeding.sent_bytes / 3
+    assert reseeding.hop_count < 1.05 * seeding.hop_count and reseeding.sent_bytes < seeding.sent_bytes / 3

@@ -16,13 +16,20 @@ from coded_kmeans.lloyd.reference import Reference
 from tests.cli.support import CommandRunner, wait_until
 from tests.cluster.test_exactness import pause_workers
 from tests.coordinator.support import start_cluster
-from tests.starts.support import JOB_TIMEOUT_SECONDS, create_job, create_reference, finish_job, list_chunked_uploads
+from tests.starts.support import (
+    JOB_TIMEOUT_SECONDS,
+    create_job,
+    create_reference,
+    finish_job,
+    list_chunked_uploads,
+    set_seeding_version,
+)
 from tests.upgrade.test_upgrade import ARCHIVES, ITERATION_COUNT, UpgradedCluster
 
 GROUP_SIZE = 6
 SOURCE_ROWS = {
-    "a": np.array([[0, 0], [2, 4], [100, 100], [104, 100]] * 3),
-    "b": np.array([[250, 240], *[[1, 2], [102, 101]] * 4]),
+    "a": np.array([[0, 0], [2, 4], [100, 100], [104, 100]] * 2 + [[1, 2], [102, 101]]),
+    "b": np.array([[250, 240], *[[1, 2], [102, 101]] * 5]),
 }
 """Their clusters have 10, 10 and 1 rows."""
 NEXT_ROWS = {"a": np.array([[5, 5], [9, 1], [3, 3]] * 3), "b": np.array([[7, 7], [8, 0]] * 3)}
@@ -41,11 +48,14 @@ def run_source(cluster, uploads=SOURCE_ROWS, **options):
     return job_id, finish_job(cluster, job_id, uploads, create_reference(job.parameters, uploads.values()))
 
 
-def continue_reference(job, source, uploads, flags_all_centers=False, projects_centers=False, minimum_source_count=0):
+def continue_reference(job, source, uploads, flags_all_centers=False, minimum_source_count=0):
+    """For a source that started from a file, the job must have no new holder."""
     is_withheld = source.is_withheld | (source.cluster_counts < minimum_source_count)
-    reference = Reference.create_from_state(job.parameters, source.quantized_centers, is_withheld, len(uploads))
+    reference = Reference.create_from_state(
+        job.parameters, source.quantized_centers, is_withheld, len(uploads), source.fallback
+    )
     counts = source.cluster_counts if source.cluster_counts.any() else None  # A source of an earlier release has none.
-    reference.reseed_centers(counts, list_chunked_uploads(uploads.values()), projects_centers)
+    reference.reseed_centers(counts, list_chunked_uploads(uploads.values()))
     reference.is_withheld |= flags_all_centers
     return reference
 
@@ -69,20 +79,18 @@ def test_flags_are_inherited_and_a_higher_threshold_flags_all(cluster, source, r
 
 def test_withheld_center_continues_its_cluster(cluster, source):
     job, uploads = create_job(3, initial_centers_from_job=source[0]), {"b": np.array([[240, 240], [255, 230], [0, 0]])}
-    expected = continue_reference(job, source[1], uploads, projects_centers=True)
+    expected = continue_reference(job, source[1], uploads)
     finish_job(cluster, cluster.admin.create_job(job), uploads, expected)
     assert expected.released_quantized_centers[source[1].is_withheld].tolist() == [[248, 235]]
 
 
 @pytest.mark.parametrize("uploads", [NEXT_ROWS, {"b": NEXT_ROWS["b"][::2]}], ids=["two_holders", "one_holder"])
 def test_new_holder_does_not_receive_the_records_that_a_sole_holder_could_download(cluster, uploads):
-    """The only holder's rows are equal, so that two of the projected centers are never recomputed."""
+    """The only holder's rows are equal, so that two of the centers are never recomputed."""
     source_id, source = run_source(cluster, {"a": np.array([[0, 0], [100, 100], [250, 240]])})
     assert not source.is_withheld.any()
     job = create_job(3, initial_centers_from_job=source_id, minimum_release_size=1)
-    expected = continue_reference(
-        job, source, uploads, True, projects_centers=len(uploads) == 1, minimum_source_count=10
-    )
+    expected = continue_reference(job, source, uploads, True, minimum_source_count=10)
     assert finish_job(cluster, cluster.admin.create_job(job), uploads, expected).is_withheld.sum() == 2
 
 
@@ -136,19 +144,24 @@ def test_new_holder_perturbs_the_released_centers_that_may_be_rows(
     assert finish_job(cluster, cluster.admin.create_job(job), uploads, expected).is_withheld.all()
 
 
-@pytest.mark.parametrize(("release_size", "is_large"), [(None, True), (2000, False)])
-def test_withheld_center_of_a_large_cluster_moves_only_slightly(cluster, tmp_path, release_size, is_large):
-    uploads = draw_overlapping_rows({"a": 2000, "b": 1}, seed=0)
-    options = {"cluster_count": 2, "feature_count": 16, "iteration_count": 1, "minimum_release_size": release_size}
-    options |= {"precision_bits": 16, "upper_bounds": 255}
-    source_job = create_job(**options, initial_centers=uploads["a"][:2])
-    source_id, source = cluster.admin.create_job(source_job), Reference(source_job.parameters, uploads["a"][:2])
-    assert finish_job(cluster, source_id, uploads, source).is_withheld.any()
-    job = create_job(**options, initial_centers_from_job=source_id)
-    expected = load_source_state(tmp_path, job, source_job, ["a", "b"], source, uploads)
-    distance = np.abs(expected.centers - source.centers).max()
-    assert 0 < distance <= 8 if is_large else distance > 32
-    finish_job(cluster, cluster.admin.create_job(job), uploads, expected)
+def test_withheld_center_restarts_from_the_file_until_a_new_holder_joins(cluster, tmp_path):
+    """Each job withholds the center of the remote row. Its source is deleted first."""
+    job = create_job(3, initial_centers=np.array([[0, 0], [100, 100], [220, 220]]), minimum_release_size=10)
+    job_id, holders, starts = cluster.admin.create_job(job), ["a"], []
+    rows = np.vstack(list(SOURCE_ROWS.values()))
+    reference = finish_job(cluster, job_id, {"a": rows}, Reference(job.parameters, job.initial_centers, holder_count=1))
+    for uploads in ({"a": rows}, SOURCE_ROWS, {"a": rows, "b": rows[:3]}):
+        source_id, source_job, job = (
+            job_id,
+            job,
+            create_job(3, initial_centers_from_job=job_id, minimum_release_size=10),
+        )
+        job_id = cluster.admin.create_job(job)
+        cluster.admin.delete_job(source_id)
+        reference, holders = load_source_state(tmp_path, job, source_job, holders, reference, uploads), list(uploads)
+        starts.append(reference.quantized_centers[2].tolist())
+        assert finish_job(cluster, job_id, uploads, reference).quantized_centers[2].tolist() == [250, 240]
+    assert [220, 220] == starts[0] != starts[1] == starts[2] != [250, 240]
 
 
 def run_source_with_an_empty_cluster(cluster):
@@ -284,9 +297,8 @@ def test_source_of_an_earlier_release(tmp_path, release):
     job = JobSpec.create(cluster_count=3, feature_count=2, initial_centers_from_job=upgraded.jobs["finished"], **bounds)
     centers = upgraded.expected[f"centers-{ITERATION_COUNT}"]
     uploads = {"a": centers[[0, 1] * 5] * 0.9, "b": centers[[0, 1] * 5] * 0.8}
-    expected = continue_reference(
-        job, Reference(job.parameters, centers), uploads, flags_all_centers=upgraded.has_weaker_release_rule
-    )
+    source = Reference(set_seeding_version(job.parameters, 2), centers)
+    expected = continue_reference(job, source, uploads, flags_all_centers=upgraded.has_weaker_release_rule)
     with ExitStack() as stack:
         stack.callback(upgraded.launcher.stop)
         upgraded.start()

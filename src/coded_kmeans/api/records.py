@@ -82,6 +82,14 @@ class WarmStart(msgspec.Struct, frozen=True, kw_only=True):
     """The source's `Commit.counts`. Without them, no center is reseeded."""
     minimum_cluster_size: int = 1
     """The source's."""
+    fallback: str | None = None
+    """The source's `Commit.fallback`."""
+    is_fallback_from_file: bool = False
+    """Whether `fallback` may have centers of a file, which no warm start has perturbed since."""
+
+    @property
+    def object_names(self) -> tuple[str, str | None, str | None, str | None]:
+        return self.centers, self.release, self.counts, self.fallback
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -229,6 +237,12 @@ class Commit(msgspec.Struct, frozen=True):
     """The home group's object with the cluster counts of the final update, for a warm start. It is never served."""
     ended_at: float | None = None
     """The job's `ended_at`, in its last commit."""
+    fallback: str | None = None
+    """The home group's object with the job's fallback centers, for a warm start. It is never served."""
+
+    @property
+    def object_names(self) -> list[str]:
+        return list(filter(None, (*self.centers, *self.releases, self.counts, self.fallback, *self.labels)))
 
     def find_flags(self, group_index: int) -> str | None:
         """Return the group's object that has the flags of `centers`, or None if no center is flagged."""

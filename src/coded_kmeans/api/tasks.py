@@ -163,9 +163,10 @@ class SeedTask(Message, frozen=True, tag="seed"):
 
 
 class ReseedTask(Message, frozen=True, tag="reseed"):
-    """Replaces the empty ones of a warm start's `centers` by sampled rows.
+    """Replaces the flagged ones of a warm start's `centers` by `fallback`, and the empty ones by sampled rows.
 
-    It stores their release, and a state like that after the last SeedTask, or in seeding version 1 the centers.
+    It stores their release, and a state like that after the last SeedTask, or in seeding version 1 the centers. From
+    version 3, it also stores the job's own fallback centers in the format of a release, which flags those to perturb.
     """
 
     parameters: JobParameters
@@ -186,10 +187,16 @@ class ReseedTask(Message, frozen=True, tag="reseed"):
     """That of the steps before `first_step`."""
     projects_centers: bool = False
     """Whether the seed point of a flagged center is a sampled row near it."""
+    fallback: str | None = None
+    """The source's fallback centers. A source before seeding version 3 has none."""
+    perturbs_fallback: bool = True
+    """Whether the centers that it takes from `fallback` are perturbed, like those that replace empty ones."""
+    large_cluster_size: int = 0
+    """An unflagged center with at least this count becomes the job's fallback center."""
 
     @property
     def inputs(self) -> tuple[str, ...]:
-        return (*self.sample, self.centers, *filter(None, [self.counts, self.release, self.state]))
+        return (*self.sample, self.centers, *filter(None, [self.counts, self.release, self.state, self.fallback]))
 
 
 class PerturbTask(Message, frozen=True, tag="perturb"):
@@ -208,23 +215,26 @@ class PerturbTask(Message, frozen=True, tag="perturb"):
     """Those of a warm start's source."""
     large_cluster_size: int = 0
     """The seed point of a center with at least this count may get only a small offset."""
+    fallback: str | None = None
+    """That of the ReseedTask. The last task completes it, stores it, and takes the flagged centers from it."""
 
     @property
     def inputs(self) -> tuple[str, ...]:
-        return (*self.sample, self.state, *filter(None, [self.release, self.counts]))
+        return (*self.sample, self.state, *filter(None, [self.release, self.counts, self.fallback]))
 
 
 class CopyTask(Message, frozen=True, tag="copy"):
-    """Makes fresh sharings, in the layout of its job, of another job's centers, release and counts."""
+    """Makes fresh sharings, in the layout of its job, of another job's centers, release, counts and fallback."""
 
     parameters: JobParameters
     centers: str
     release: str | None
     counts: str | None = None
+    fallback: str | None = None
 
     @property
     def inputs(self) -> tuple[str, ...]:
-        return (self.centers, *filter(None, [self.release, self.counts]))
+        return (self.centers, *filter(None, [self.release, self.counts, self.fallback]))
 
 
 class ValidateTask(Message, frozen=True, tag="validate"):

@@ -11,7 +11,7 @@ from coded_kmeans.api.records import check_column_digest
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_same_coordinates
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.lloyd.reference import Reference
+from coded_kmeans.lloyd.reference import Fallback, Reference
 from coded_kmeans.lloyd.release import (
     choose_large_cluster_size,
     choose_minimum_source_count,
@@ -23,7 +23,7 @@ from coded_kmeans.storage.files import write_private_file
 
 
 class _State(msgspec.Struct, frozen=True):
-    format_version: Literal[1, 3]
+    format_version: Literal[1, 3, 4]
     parameters: JobParameters
     holders: list[str]
     quantized_centers: list[list[int]]
@@ -33,19 +33,24 @@ class _State(msgspec.Struct, frozen=True):
     """As `BeginUpload.column_digest`. Version 1 lacks it."""
     cluster_counts: list[int] | None = None
     """Of the final update. Version 1 lacks them, like a job of its release, so no center is reseeded."""
+    fallback_centers: list[list[int]] | None = None
+    """Quantized. A job before seeding version 3 has none."""
+    is_fallback_from_file: bool = False
 
 
 def save_state(
     path: Path, parameters: JobParameters, holders: Sequence[str], reference: Reference, column_digest: str | None
 ) -> None:
     state = _State(
-        3,
+        4,
         parameters,
         list(holders),
         reference.quantized_centers.tolist(),
         reference.is_withheld.tolist(),
         column_digest,
         reference.cluster_counts.tolist(),
+        reference.fallback.quantized_centers.tolist() if reference.fallback else None,
+        bool(reference.fallback and reference.fallback.is_from_file),
     )
     try:
         write_private_file(path, msgspec.json.encode(state))
@@ -70,10 +75,15 @@ def load_state(
     source_counts = None if state.cluster_counts is None else np.array(state.cluster_counts)
     minimum = choose_minimum_source_count(source_size, state.parameters.minimum_cluster_size, holders, state.holders)
     is_withheld = np.array(state.is_withheld) | ((1 if source_counts is None else source_counts) < minimum)
-    reference = Reference.create_from_state(parameters, np.array(state.quantized_centers), is_withheld, len(holders))
+    fallback = (
+        Fallback(np.array(state.fallback_centers), state.is_fallback_from_file) if state.fallback_centers else None
+    )
+    centers = np.array(state.quantized_centers)
+    reference = Reference.create_from_state(parameters, centers, is_withheld, len(holders), fallback)
     projects_centers = projects_flagged_centers(parameters, holders, state.holders)
     large_cluster_size = choose_large_cluster_size(source_size, state.parameters.minimum_cluster_size)
-    reference.reseed_centers(source_counts, uploads, projects_centers, large_cluster_size)
+    has_new_holder = not set(holders) <= set(state.holders)
+    reference.reseed_centers(source_counts, uploads, projects_centers, large_cluster_size, has_new_holder)
     sizes = parameters.get_release_size(len(holders)), source_size
     reference.is_withheld |= not keeps_source_flags(*sizes, holders, state.holders)
     return reference, column_digest or state.column_digest

@@ -20,7 +20,7 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.lloyd.parameters import JobParameters
 
-ShareKind: TypeAlias = Literal["rows", "centers", "totals", "release", "counts", "labels"]
+ShareKind: TypeAlias = Literal["rows", "centers", "totals", "release", "counts", "fallback", "labels"]
 ReleaseKind: TypeAlias = Literal["release", "centers"]
 """The kinds of object that holders may download as centers. One of kind "centers" has no flags."""
 CountRanges: TypeAlias = tuple[tuple[tuple[int, int], ...], ...]
@@ -57,13 +57,13 @@ class ShareLayout:
 
         rows[feature + weight, block * lane], centers[center, feature], totals[center, feature + count + holder],
         release[center, feature + flag], counts[center, 1] and labels[bit, block]. Only the last totals of a job can
-        count by holder.
+        count by holder. A fallback has the format of centers.
         """
         cluster_count, feature_count = self.parameters.cluster_count, self.parameters.feature_count
         match kind:
             case "rows":
                 return ObjectFormat(PRIME_FIELD, (feature_count + 1, block_count * LANE_COUNT))
-            case "centers":
+            case "centers" | "fallback":
                 return ObjectFormat(PRIME_FIELD, (cluster_count, feature_count))
             case "totals":
                 return ObjectFormat(PRIME_FIELD, (cluster_count, feature_count + 1 + holder_count))

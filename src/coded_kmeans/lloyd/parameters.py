@@ -6,8 +6,8 @@ import msgspec
 
 DEFAULT_MAXIMUM_CLIPPED_FRACTION = 0.01
 DEFAULT_MINIMUM_RELEASE_SIZE = 10
-SEEDING_VERSION = 2
-"""Of every new job. In version 1, initial centers are rows, which holders can recover."""
+SEEDING_VERSION = 3
+"""Of every new job. In version 1, initial centers are rows. In version 2, each job perturbs withheld centers anew."""
 
 
 class FeatureTransform(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -59,6 +59,11 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
     def score_bits(self) -> int:
         """Every score is below 2**score_bits - 1."""
         return 2 * self.precision_bits + (self.feature_count - 1).bit_length()
+
+    @property
+    def has_fallback_centers(self) -> bool:
+        """Whether the job stores the centers that replace its withheld ones in a warm start."""
+        return self.seeding_version > 2
 
     def get_release_size(self, holder_count: int) -> int:
         """Return the `minimum_release_size` that applies if `holder_count` holders have rows."""

@@ -11,7 +11,7 @@ import os
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -37,6 +37,14 @@ Totals = NDArray[np.int64]
 """Shape (k, d + 1): each cluster's coordinate sums, then its row count. Totals of disjoint rows merge with `+`."""
 
 
+class Fallback(NamedTuple):
+    """The centers that replace a job's withheld ones in a warm start (docs/protocol.md, "Fallback centers")."""
+
+    quantized_centers: NDArray[np.int64]
+    is_from_file: bool
+    """Whether some may be the centers of a file, and so rows. A warm start with a new holder perturbs those."""
+
+
 class Reference:
     """After i updates, `quantized_centers` is C_i and `assign` returns labels_i.
 
@@ -45,6 +53,7 @@ class Reference:
 
     `is_withheld`, of shape (k,), marks the centers that a job with rows of `holder_count` holders withholds. It does
     not affect Lloyd; holders see only the `released_` centers. `cluster_counts` are the row counts of the last update.
+    `fallback` is None before seeding version 3.
     """
 
     def __init__(self, parameters: JobParameters, initial_centers: NDArray[Any], *, holder_count: int = 2) -> None:
@@ -65,15 +74,22 @@ class Reference:
             raise InvalidInputError(f"initial_centers must have shape {self._shape}, got {initial_centers.shape}")
         self._score_dtype = np.float64 if max_magnitude <= 2**53 else np.int64
         self.quantized_centers: NDArray[np.int64] = self._quantize_rows(initial_centers).astype(np.int64)
+        self.fallback = self._create_fallback(self.quantized_centers, is_from_file=True)
 
     @classmethod
     def create_from_state(
-        cls, parameters: JobParameters, quantized_centers: NDArray[Any], is_withheld: NDArray[Any], holder_count: int
+        cls,
+        parameters: JobParameters,
+        quantized_centers: NDArray[Any],
+        is_withheld: NDArray[Any],
+        holder_count: int,
+        fallback: Fallback | None = None,
     ) -> Self:
-        """Start from `quantized_centers` and their flags, such as those of an earlier job."""
+        """Start from `quantized_centers`, their flags and their `fallback`, such as those of an earlier job."""
         lower_bounds = np.tile(parameters.lower_bounds, (len(quantized_centers), 1))
         reference = cls(parameters, lower_bounds, holder_count=holder_count)
         reference.quantized_centers, reference.is_withheld = quantized_centers.astype(np.int64), is_withheld.copy()
+        reference.fallback = fallback if parameters.has_fallback_centers else None
         return reference
 
     @classmethod
@@ -84,6 +100,7 @@ class Reference:
         sample = draw_sample(parameters, uploads, reference._quantize_rows)
         row_count = sum(count for count, _ in uploads)
         reference.quantized_centers = perturb_points(parameters, sample, choose_centers(parameters, sample), row_count)
+        reference.fallback = reference._create_fallback(reference.quantized_centers)
         return reference
 
     def reseed_centers(
@@ -92,19 +109,31 @@ class Reference:
         uploads: Sequence[Upload],
         projects_centers: bool = False,
         large_cluster_size: int = DEFAULT_MINIMUM_RELEASE_SIZE,
+        has_new_holder: bool = False,
     ) -> None:
-        """Replace empty centers and perturb withheld ones, as a warm start from a job with these `cluster_counts`."""
-        sample = draw_sample(self._parameters, uploads, self._quantize_rows, is_reseeding=True)
-        if projects_centers:
-            withheld_centers = self.quantized_centers[self.is_withheld]
-            self.quantized_centers[self.is_withheld] = project_centers(self._parameters, sample, withheld_centers)
-        if source_counts is not None:
-            indexes, rows = choose_replacements(self._parameters, sample, self.quantized_centers, source_counts)
-            self.quantized_centers[indexes], self.is_withheld[indexes] = rows, True
-        row_count = sum(count for count, _ in uploads)
+        """Replace withheld and empty centers, as a warm start from a job with these `cluster_counts`."""
+        parameters, centers, source_fallback = self._parameters, self.quantized_centers, self.fallback
+        sample = draw_sample(parameters, uploads, self._quantize_rows, is_reseeding=True)
         large_counts = None if source_counts is None else source_counts * (source_counts >= large_cluster_size)
-        perturbed = perturb_points(self._parameters, sample, self.quantized_centers, row_count, True, large_counts)
-        self.quantized_centers[self.is_withheld] = perturbed[self.is_withheld]
+        may_be_row = self.is_withheld | (True if large_counts is None else large_counts == 0)
+        fallback_centers, is_perturbed, is_from_file = centers.copy(), may_be_row, False
+        if source_fallback:
+            centers[self.is_withheld] = source_fallback.quantized_centers[self.is_withheld]
+        if source_fallback and not (source_fallback.is_from_file and has_new_holder):
+            fallback_centers[may_be_row] = source_fallback.quantized_centers[may_be_row]
+            is_perturbed, is_from_file = np.zeros_like(may_be_row), source_fallback.is_from_file
+        elif projects_centers:
+            centers[self.is_withheld] = project_centers(parameters, sample, centers[self.is_withheld])
+        if source_counts is not None:
+            indexes, rows = choose_replacements(parameters, sample, centers, source_counts)
+            centers[indexes], self.is_withheld[indexes], is_perturbed[indexes] = rows, True, True
+        perturbed = perturb_points(parameters, sample, centers, sum(count for count, _ in uploads), True, large_counts)
+        fallback_centers[is_perturbed] = perturbed[is_perturbed]
+        centers[self.is_withheld] = fallback_centers[self.is_withheld]
+        self.fallback = self._create_fallback(fallback_centers, is_from_file)
+
+    def _create_fallback(self, centers: NDArray[np.int64], is_from_file: bool = False) -> Fallback | None:
+        return Fallback(centers.copy(), is_from_file) if self._parameters.has_fallback_centers else None
 
     @property
     def centers(self) -> NDArray[np.float64]:

@@ -1,5 +1,6 @@
 """The programs of the tasks that make a job's initial centers, and the sizes of these tasks."""
 
+import functools
 import itertools
 
 import numpy as np
@@ -28,6 +29,7 @@ from coded_kmeans.lloyd.seeding.reseeding import (
     add_centers,
     flag_small_clusters,
     get_reseeding_format,
+    replace_flagged_centers,
     reseed_centers,
     run_rounds,
 )
@@ -57,6 +59,8 @@ SCORES_PER_CENTER_VALUE = 40
 SCORES_PER_PAIR, PAIR_VALUES_PER_SCORE = 256, 64
 """The comparison of two uploads' samples has a fixed part, and one in proportion to the values of each."""
 SORTED_VALUES_PER_SCORE = 8
+COPIED_KINDS: tuple[ShareKind, ...] = ("centers", "release", "counts", "fallback")
+"""The objects of a warm start's source, in the order of the fields of CopyTask."""
 
 
 def _count_batch_scores(layout: ShareLayout, batch_block_limit: int) -> int:
@@ -194,9 +198,18 @@ def _add_perturbation(program: Program, task: PerturbTask) -> dict[ObjectKind, S
     centers = state.centers.reshape(2, cluster_count, -1)[1] * (1 << plan.dropped_bits)
     if task.release is None:
         return {"centers": centers}
+    if task.fallback is None:
+        return {"centers": _complete_release(task, task.release, centers)}
+    fallback = _complete_release(task, task.fallback, centers)
+    return {"centers": _complete_release(task, task.release, fallback), "fallback": fallback}
+
+
+def _complete_release(task: PerturbTask, name: str, centers: Sharing) -> Sharing:
+    """Return the centers of the release `name`, with `centers` in place of the flagged ones."""
+    program = centers.program
     program.stage = "replace"
-    release = program.read_objects([task.release], *ShareLayout(program.group, parameters).get_format("release"))
-    return {"centers": reshare(centers * release[:, -1:] + release[:, :-1])}
+    release = program.read_objects([name], *ShareLayout(program.group, task.parameters).get_format("release"))
+    return reshare(centers * release[:, -1:] + release[:, :-1])
 
 
 def read_flags(program: Program, task: UpdateTask | ReseedTask, flags_all_centers: bool = False) -> Sharing:
@@ -221,35 +234,56 @@ def _compute_source_flags(program: Program, task: ReseedTask) -> Sharing:
     return flag_small_clusters(flags, _read_source_counts(program, task), task.minimum_source_count)
 
 
+def _carry_fallback(
+    task: ReseedTask, centers: Sharing, flags: Sharing, source_fallback: Sharing | None
+) -> tuple[Sharing, Sharing]:
+    """Return the job's fallback[center, feature] before the perturbation, and needs_perturbation[center, 1]."""
+    program = centers.program
+    may_be_row = flag_small_clusters(flags, _read_source_counts(program, task), task.large_cluster_size)
+    if source_fallback is None or task.perturbs_fallback:
+        return centers, may_be_row
+    zeros = encode_constant(program, PRIME_FIELD, 0, *flags.shape)
+    return replace_flagged_centers(centers, may_be_row, source_fallback), zeros
+
+
 def _add_reseeding(program: Program, task: ReseedTask) -> dict[ObjectKind, Sharing]:
     plan, layout = SeedingPlan(task.parameters, task.sample_row_count), ShareLayout(program.group, task.parameters)
     sample = program.read_objects(task.sample, *get_sample_format(program.group, plan))
-    centers = program.read_objects([task.centers], *layout.get_format("centers"))
+    centers, source_fallback = program.read_objects([task.centers], *layout.get_format("centers")), None
     steps, state = range(len(centers) + len(plan.reseeding_rounds))[task.first_step : task.end_step], None
+    get_flags = functools.cache(functools.partial(_compute_source_flags, program, task))
+    if task.fallback is not None:
+        source_fallback = program.read_objects([task.fallback], *layout.get_format("fallback"))
+        centers = replace_flagged_centers(centers, get_flags(), source_fallback)
     if task.state is not None:
         stored = program.read_objects([task.state], *get_reseeding_format(program.group, plan, steps.start))
         state = ReseedingState.split(stored[0], sample.shape[1], steps.start)
     if state is None or steps.start < len(centers):
-        is_projected = _compute_source_flags(program, task)[steps.start : steps.stop] if task.projects_centers else None
+        is_projected = get_flags()[steps.start : steps.stop] if task.projects_centers else None
         state = add_centers(sample, state, centers[steps.start : steps.stop], is_projected, plan)
     if not (rounds := range(len(state.points) - len(centers), steps.stop - len(centers))):
         return {"seeding": state.flatten_values()}
     state, is_empty = run_rounds(sample, state, _read_source_counts(program, task), rounds, plan)
     if task.end_step:
         return {"seeding": state.flatten_values()}
-    centers, flags, seeding_state = reseed_centers(state, centers, _compute_source_flags(program, task), is_empty, plan)
+    flags, fallback = get_flags(), None
+    if task.parameters.has_fallback_centers:
+        fallback, needs_perturbation = _carry_fallback(task, centers, flags, source_fallback)
+        flags = concatenate([flags, needs_perturbation], axis=1)
+    centers, flags, seeding_state = reseed_centers(state, centers, flags, is_empty, plan)
+    outputs: dict[ObjectKind, Sharing] = {"release": build_release(centers, flags[:, :1])}
+    if fallback is not None:
+        outputs["fallback"] = build_release(fallback, flags[:, 1:])
     if task.parameters.seeding_version == 1:
-        return {"centers": centers, "release": build_release(centers, flags)}
-    return {"seeding": concatenate(seeding_state), "release": build_release(centers, flags)}
+        return {"centers": centers, **outputs}
+    return {"seeding": concatenate(seeding_state), **outputs}
 
 
 def _add_copy(program: Program, task: CopyTask) -> dict[ObjectKind, Sharing]:
     """A source with fewer surplus answers has a higher degree, at most the product degree. A reshare lowers it."""
     layout, program.stage = ShareLayout(program.group, task.parameters), "copy"
-    names: dict[ShareKind, str | None] = {"centers": task.centers, "release": task.release, "counts": task.counts}
-    return {
-        kind: reshare(program.read_objects([name], *layout.get_format(kind))) for kind, name in names.items() if name
-    }
+    names = zip(COPIED_KINDS, (task.centers, task.release, task.counts, task.fallback), strict=True)
+    return {kind: reshare(program.read_objects([name], *layout.get_format(kind))) for kind, name in names if name}
 
 
 def add_start_task(program: Program, task: StartTask) -> dict[ObjectKind, Sharing]:

@@ -36,14 +36,14 @@ def _list_largest_tasks(layout: ShareLayout, batch_block_limit: int, is_warm_sta
         *sample_tasks.list_compare_tasks(())[:1],
         select_units(order_task, units, ("",), {}),
         sample_tasks.list_pack_tasks((), ())[0],
-        PerturbTask(*sample, "", 0, center_count, source, sum(upload_row_counts), source),
+        PerturbTask(*sample, "", 0, center_count, source, sum(upload_row_counts), source, 0, source),
     ]
     if not is_warm_start:
         return [*tasks, SeedTask(*sample, None, 0, 1, 0, seeding.choose_trial_count(layout, plan, batch_block_limit))]
     bounds = [0, *seeding.list_reseeding_splits(layout, plan, batch_block_limit, projects_centers=True)]
     steps = list(zip(bounds, [*bounds[1:], None], strict=True))
     return tasks + [
-        ReseedTask(*sample, "", "", None, 0, first, end, "" if first else None, True)
+        ReseedTask(*sample, "", "", None, 0, first, end, "" if first else None, True, "", False)
         for first, end in {steps[0], steps[-1]}
     ]
 

@@ -32,7 +32,7 @@ from coded_kmeans.storage.objects import RESOURCE_ERRNOS
 from coded_kmeans.worker.audit import AuditStore
 from coded_kmeans.worker.shares import ShareStore
 
-RESULT_KINDS = ("centers", "release", "labels", "counts")
+RESULT_KINDS = ("centers", "release", "labels", "counts", "fallback")
 READ_RETRY_SECONDS = 1.0
 RETAINED_FENCE_COUNT = 3
 """The latest fence may be unconfirmed. A reconciliation then uses the two before it."""
@@ -192,10 +192,9 @@ class RecordStore:
         if message.generation_number is not None:
             self._check_generation(message.generation_number)
         job_ids = {job_id for job_id, kind, _ in map(parse_object_name, message.names) if kind in RESULT_KINDS}
-        kept_names: set[str | None] = set()
+        kept_names: set[str] = set()
         for job_id in () if message.is_for_repair else sorted(job_ids.difference(message.deleted_job_ids)):
             for iteration in map(int, list_suffixes(self.digests.get(job_id, ()), job_id, "commit")):
                 if iteration and (data := await self._store.read(format_commit_name(job_id, iteration))):
-                    commit = decode_commit(data, None)
-                    kept_names.update(commit.centers, commit.releases, commit.labels, [commit.counts])
+                    kept_names.update(decode_commit(data, None).object_names)
         await self._store.delete([name for name in message.names if name not in kept_names])

@@ -86,7 +86,10 @@ def compute_reference(
         Path | None, typer.Option("--save-state", help="Save the final centers, withheld ones too, for --source-state.")
     ] = None,
     seeding_version: Annotated[
-        int, typer.Option(min=1, max=SEEDING_VERSION, help="1 reproduces a job that a release before 0.4.0 created.")
+        int,
+        typer.Option(
+            min=1, max=SEEDING_VERSION, help="Of the job: 2 if release 0.4.0 created it, 1 if an earlier one did."
+        ),
     ] = SEEDING_VERSION,
     holder_list: Annotated[
         str | None, typer.Option("--holders", help="The holder of each path, comma-separated. Default: its stem.")

@@ -18,9 +18,9 @@ LISTED_JOB_COUNT = 20
 def _iterate_confirmed_objects(context: Context, group_index: int) -> Iterator[tuple[str, LiveObject]]:
     """Yield the name and the description of each input and committed result."""
     for progress in context.view.stored_jobs.values():
-        names: set[str | None] = set(progress.list_irreplaceable_inputs())
+        names = set(progress.list_irreplaceable_inputs())
         for commit in progress.commits:
-            names.update(commit.centers, commit.releases, commit.labels, [commit.counts])
+            names.update(commit.object_names)
         for name, live_object in progress.live_objects.items():
             if name in names and live_object.group_index == group_index:
                 yield name, live_object

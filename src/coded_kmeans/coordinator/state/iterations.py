@@ -52,12 +52,15 @@ class JobIterations:
         centers = _require_all([self._get_centers(iteration, index) for index in range(records.cluster.group_count)])
         labels = _require_all([self._get_output(iteration, "assign", each.index, "labels") for each in records.batches])
         releases = _require_all([self._get_update_output(index, "release") for index in range(len(centers))])
-        if not (centers and labels and releases):
+        fallback = records.commits[-1].fallback if records.commits else self._start.get_fallback()
+        if not (centers and labels and releases) or (self._job.parameters.has_fallback_centers and not fallback):
             return None
         results = [records.find_batch_result(iteration, batch) for batch in records.batches]
         label_groups = tuple(each.group_index for each in results if each)
         counts = self._get_update_output(HOME_GROUP_INDEX, "counts") if records.stores_counts(iteration - 1) else None
-        return Commit(iteration, centers, labels, releases, label_groups, records.release_size, counts=counts)
+        return Commit(
+            iteration, centers, labels, releases, label_groups, records.release_size, counts=counts, fallback=fallback
+        )
 
     def _get_output(self, pass_index: int, kind: TaskKind, number: int, object_kind: ObjectKind) -> str | None:
         result = self._records.results.get(TaskKey(self._job.job_id, pass_index, kind, number))

@@ -46,6 +46,7 @@ def _iterate_committed_objects(records: JobRecords) -> _Objects:
         yield from ((name, index, get_format("centers")) for index, name in enumerate(commit.centers))
         yield from ((name, index, get_format(commit.release_kind)) for index, name in enumerate(commit.releases))
         yield commit.counts, HOME_GROUP_INDEX, get_format("counts")
+        yield commit.fallback, HOME_GROUP_INDEX, get_format("fallback")
         for name, group_index, batch in zip(commit.labels, commit.label_groups, records.batches, strict=True):
             yield name, group_index, get_format("labels", batch.block_count)
 

@@ -9,7 +9,8 @@ have pass index 0, and can be recomputed. If a round does not fit the memory, `t
 Likewise, `compare` tasks precede an `order` task. sample_results.py divides the tasks up to `pack` into parts.
 
 A warm start gets its seed points from `reseed` task 0 instead. Earlier `reseed` tasks have their `end_step` as their
-number. In seeding version 1, the seed points are the centers.
+number. In seeding version 1, the seed points are the centers. From version 3, the last task of a warm start also
+stores the job's fallback centers. Those of any other job are its initial centers.
 """
 
 import functools
@@ -46,12 +47,13 @@ from coded_kmeans.lloyd.release import (
     keeps_source_flags,
     projects_flagged_centers,
 )
-from coded_kmeans.lloyd.seeding.plan import choose_sampled_rows, count_sampled_rows
+from coded_kmeans.lloyd.seeding.plan import choose_sampled_rows, count_omitted_uploads, count_sampled_rows
 from coded_kmeans.lloyd.seeding.reseeding import get_reseeding_format
 from coded_kmeans.lloyd.seeding.rounds import get_state_format
 from coded_kmeans.planning.sample_parts import DivisibleTask, count_units, get_output_shape
 from coded_kmeans.planning.sample_tasks import SampleTasks
 from coded_kmeans.planning.seeding import (
+    COPIED_KINDS,
     choose_perturbed_center_count,
     choose_round_count,
     choose_trial_count,
@@ -127,12 +129,28 @@ class JobStart:
         """Return the objects that the job has copied from its source."""
         if not (source := self.job.warm_start) or not source.copy_id:
             return {}
-        names: dict[ShareKind, str | None] = {
-            "centers": source.centers,
-            "release": source.release,
-            "counts": source.counts,
-        }
-        return {kind: format_object_name(self.job.job_id, kind, source.copy_id) for kind in names if names[kind]}
+        names = zip(COPIED_KINDS, source.object_names, strict=True)
+        return {kind: format_object_name(self.job.job_id, kind, source.copy_id) for kind, name in names if name}
+
+    def get_fallback(self) -> str | None:
+        """Return the home group's object of the job's fallback centers, once it exists. Each commit names it too."""
+        if not self.job.parameters.has_fallback_centers:
+            return None
+        if self.job.warm_start:
+            return self._get_output("seed", 2 * self.job.parameters.cluster_count, "fallback")
+        return self.get_centers(HOME_GROUP_INDEX)
+
+    def _perturbs_fallback(self) -> bool:
+        """A file's centers may be rows, which only the holders of the earlier jobs could estimate (leak)."""
+        if not (source := self.job.warm_start) or not source.fallback:
+            return True
+        return source.is_fallback_from_file and any(each.holder not in source.holders for each in self.manifests)
+
+    def is_fallback_from_file(self) -> bool:
+        """Return whether the fallback centers of the sealed job may include unperturbed centers of a file."""
+        if source := self.job.warm_start:
+            return source.is_fallback_from_file and not self._perturbs_fallback()
+        return self.job.start == "file"
 
     def get_flags(self) -> tuple[str | None, bool]:
         """Return `UpdateTask.release` and `flags_all_centers` for the initial centers, once they exist."""
@@ -154,7 +172,13 @@ class JobStart:
 
     def _projects_centers(self) -> bool:
         source, holders = self.job.warm_start, (manifest.holder for manifest in self.manifests)
-        return source is not None and projects_flagged_centers(self.job.parameters, holders, source.holders)
+        if not source or not self._perturbs_fallback():
+            return False
+        return projects_flagged_centers(self.job.parameters, holders, source.holders)
+
+    def _choose_large_cluster_size(self) -> int:
+        source = self.job.warm_start
+        return choose_large_cluster_size(source.release_size, source.minimum_cluster_size) if source else 0
 
     def _count_chosen_centers(self) -> int:
         return max((key.number for key in self.results if key.kind == "seed"), default=0)
@@ -171,7 +195,9 @@ class JobStart:
 
     @functools.cached_property
     def _uploads(self) -> list[Manifest]:
-        return sorted(self.manifests, key=lambda each: (each.row_count, each.holder, each.name))
+        """Those that are sampled."""
+        uploads = sorted(self.manifests, key=lambda each: (each.row_count, each.holder, each.name))
+        return uploads[count_omitted_uploads(self.job.parameters, [each.row_count for each in uploads]) :]
 
     @functools.cached_property
     def _sample(self) -> _Sample:
@@ -264,7 +290,9 @@ class JobStart:
         stop = min(first + _scale_count(len(steps), fraction), steps.stop)
         end, state = stop if stop < bounds[-1] else None, self._get_output("reseed", first, "seeding")
         arguments = plan.parameters, plan.row_count, packed, copies["centers"], copies.get("counts")
-        task = ReseedTask(*arguments, *flags, first, end, state, self._projects_centers())
+        task = ReseedTask(*arguments, *flags, first, end, state, self._projects_centers(), copies.get("fallback"))
+        size = self._choose_large_cluster_size()
+        task = replace(task, perturbs_fallback=self._perturbs_fallback(), large_cluster_size=size)
         return self._create_task("reseed", end or 0, task)
 
     def _count_reseeding_steps(self) -> int:
@@ -280,11 +308,13 @@ class JobStart:
             return self._create_seed_task(packed, fraction)
         center_count = _scale_count(choose_perturbed_center_count(self.layout, plan, job.batch_block_limit), fraction)
         end = min(first + center_count, cluster_count)
-        task = PerturbTask(job.parameters, plan.row_count, packed, state, first, end, release, job.row_count)
-        if source := job.warm_start:
-            size = choose_large_cluster_size(source.release_size, source.minimum_cluster_size)
-            task = replace(task, counts=self._list_copies().get("counts"), large_cluster_size=size)
+        source = self._list_copies().get("counts"), self._choose_large_cluster_size(), self._get_partial_fallback()
+        task = PerturbTask(job.parameters, plan.row_count, packed, state, first, end, release, job.row_count, *source)
         return self._create_task("seed", cluster_count + end, task)
+
+    def _get_partial_fallback(self) -> str | None:
+        """Return the output of the last ReseedTask that lacks the perturbed centers."""
+        return self._get_output("reseed", 0, "fallback") if self.job.parameters.has_fallback_centers else None
 
     def _list_first_pending(
         self, kind: TaskKind, tasks: Sequence[DivisibleTask], fraction: float = 1
@@ -316,7 +346,7 @@ class JobStart:
         """Yield the tasks whose inputs exist. Some may have a result already."""
         job, source = self.job, self.job.warm_start
         if source and job.is_copying_centers:
-            yield self._create_task("copy", 0, CopyTask(job.parameters, source.centers, source.release, source.counts))
+            yield self._create_task("copy", 0, CopyTask(job.parameters, *source.object_names))
         elif job.state != "running" or job.committed_iteration or job.initial_centers:
             return
         elif centers := self.get_centers(HOME_GROUP_INDEX):
@@ -334,7 +364,9 @@ class JobStart:
         yield from (
             (name, HOME_GROUP_INDEX, self.layout.get_format(kind)) for kind, name in self._list_copies().items()
         )
-        yield self._get_output("reseed", 0, "release"), HOME_GROUP_INDEX, self.layout.get_format("release")
+        yield self.get_fallback(), HOME_GROUP_INDEX, self.layout.get_format("fallback")
+        for name in (self._get_output("reseed", 0, "release"), self._get_partial_fallback()):
+            yield name, HOME_GROUP_INDEX, self.layout.get_format("release")
         for _, _, kind, number in () if self.get_centers(HOME_GROUP_INDEX) else self.results:
             if kind in ("sample", "compare", "order", "pack"):
                 yield self._get_output(kind, number, "sample"), HOME_GROUP_INDEX, self._get_sample_format(kind, number)

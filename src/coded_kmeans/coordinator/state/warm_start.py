@@ -52,6 +52,8 @@ async def plan_warm_start(context: Context, request: CreateJob) -> WarmStart | N
         column_digest=source.column_digest,
         counts=commit.counts,
         minimum_cluster_size=source.job.parameters.minimum_cluster_size,
+        fallback=commit.fallback,
+        is_fallback_from_file=source.start.is_fallback_from_file(),
     )
 
 
@@ -77,6 +79,6 @@ def describe_missing_source(context: Context, progress: JobProgress) -> str | No
         return None
     if source.source_job_id in context.view.tombstones:
         return f"job {source.source_job_id} was deleted before its centers were copied; create a new job"
-    if not context.lost_objects.isdisjoint([source.centers, source.release, source.counts]):
+    if not context.lost_objects.isdisjoint(source.object_names):
         return f"the final centers of job {source.source_job_id} are lost; create a job with another start"
     return None

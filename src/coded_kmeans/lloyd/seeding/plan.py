@@ -16,6 +16,8 @@ SAMPLE_VALUE_COUNT = 2**21
 """Limits the sample of a job with many features. It still has 32 rows per cluster."""
 MINIMUM_SAMPLED_ROW_COUNT, SAMPLED_ROWS_PER_ADDED_ROW = 64, 16
 """The rows that a small upload gives, while that adds at most one row per so many rows of the sample."""
+MINIMUM_SAMPLED_UPLOAD_ROW_COUNT = 10
+"""A shorter upload is omitted from the sample, unless such uploads are a substantial part of the job."""
 RESEEDING_ROW_COUNT = 2**12
 RESEEDING_DISTANCE_COUNT = 2**19
 """Limits the sample of a reseeding with many clusters, because one task compares all its distances."""
@@ -46,6 +48,16 @@ MAXIMUM_SORTED_UPLOAD_COUNT = 128
 def _expand_seed(seed: int, label: str, number: int, count: int) -> NDArray[np.uint64]:
     """Return `count` words that do not depend on the version of any library."""
     return np.frombuffer(hashlib.shake_128(f"k-means++ {seed} {label} {number}".encode()).digest(8 * count), "<u8")
+
+
+def count_omitted_uploads(parameters: JobParameters, upload_row_counts: Sequence[int]) -> int:
+    """Return how many of the shortest uploads the start ignores.
+
+    The start is a hash of the sample, so the holder of all other rows could test each guess of a few rows (leak).
+    """
+    counts = [each for each in upload_row_counts if each < MINIMUM_SAMPLED_UPLOAD_ROW_COUNT]
+    is_minor = sum(counts) < min(MINIMUM_SAMPLED_ROW_COUNT, sum(upload_row_counts) - sum(counts))
+    return len(counts) if parameters.seeding_version > 2 and is_minor else 0
 
 
 def count_sampled_rows(

@@ -20,6 +20,7 @@ from coded_kmeans.lloyd.seeding.plan import (
     WIDENED_ROWS_PER_NEIGHBOR,
     SeedingPlan,
     choose_sampled_rows,
+    count_omitted_uploads,
     count_sampled_rows,
     generate_sort_coefficients,
     list_tied_uploads,
@@ -46,6 +47,7 @@ def draw_sample(
 ) -> NDArray[np.int64]:
     """Return the quantized sample[row, feature], with the uploads ordered by row count and then by content."""
     uploads = sorted(uploads, key=lambda upload: upload[0])
+    del uploads[: count_omitted_uploads(parameters, [row_count for row_count, _ in uploads])]
     row_counts = [row_count for row_count, _ in uploads]
     sampled_counts = count_sampled_rows(parameters, row_counts, is_reseeding)
     indexes = [choose_sampled_rows(parameters, *counts) for counts in zip(row_counts, sampled_counts, strict=True)]

@@ -1,4 +1,7 @@
-"""The replacement of a warm start's empty centers, on shares.
+"""The replacement of a warm start's withheld and empty centers, on shares.
+
+A withheld center may be a row, and the mean of many perturbations of it would be that row (leak). The source's fallback
+center replaces it before any other step.
 
 A center is empty if it had no row in the source's final update, and is the nearest center of no sampled row. A fixed
 number of k-means++ rounds continues from all copied centers, and the i-th empty center takes the row of round i.
@@ -89,6 +92,15 @@ def flag_small_clusters(flags: Sharing, source_counts: Sharing, minimum_source_c
     return flags + reshare(is_small * (1 - flags))
 
 
+def replace_flagged_centers(centers: Sharing, flags: Sharing, replacements: Sharing) -> Sharing:
+    """Return a fresh sharing of centers[center, feature], with `replacements` where flags[center, 1] is set.
+
+    The local product would keep a withheld center in its high coefficients (leak).
+    """
+    centers.program.stage = "fallback"
+    return reshare(centers + flags * (replacements - centers))
+
+
 def _compute_distances(sample: Sharing, points: Sharing) -> Sharing:
     return reshare((points * points).sum(axis=1)[:, None] + sample[-1] - points @ sample[:-1] * 2)
 
@@ -150,18 +162,18 @@ def run_rounds(
 def reseed_centers(
     state: ReseedingState, centers: Sharing, flags: Sharing, is_empty: Sharing, plan: SeedingPlan
 ) -> tuple[Sharing, Sharing, SeedingState]:
-    """Return the degree-D centers[center, feature], their flags[center, 1], and the state that has them as seed points.
+    """Return the degree-D centers[center, feature], their flags[center, :], and the state that has them as seed points.
 
-    `state` must have all steps. A new center is a row, so it is flagged (leak).
+    `state` must have all steps. A new center is a row, so each of its flags is set (leak).
     """
-    program, cluster_count = centers.program, len(centers)
+    program, (cluster_count, flag_count) = centers.program, flags.shape
     selection, program.stage = _select_first(is_empty, len(plan.reseeding_rounds)), "replace"
     rows, is_replaced = selection @ state.points[cluster_count:], selection.sum(axis=1)[:, None]
-    replacements = concatenate([rows, rows * (1 << plan.dropped_bits), is_replaced], axis=1)
+    replacements = concatenate([rows, rows * (1 << plan.dropped_bits), *[is_replaced] * flag_count], axis=1)
     copies = concatenate([state.points[:cluster_count], centers, flags], axis=1)
     result = reshare(replacements + copies * (1 - is_replaced))
     # A replaced center was the nearest of no row, so only the rounds whose rows are used change a distance.
     distances = state.distances + reshare((1 - selection.sum(axis=0))[None] @ state.row_values[cluster_count:])[0]
     unused_fractions = encode_constant(program, PRIME_FIELD, 0, DRAW_BITS)
     seeding_state = SeedingState(distances, unused_fractions, result[:, : centers.shape[1]].reshape(-1))
-    return result[:, centers.shape[1] : -1], result[:, -1:], seeding_state
+    return result[:, centers.shape[1] : -flag_count], result[:, -flag_count:], seeding_state

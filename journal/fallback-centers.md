@@ -1,0 +1,88 @@
+# Warm starts that never use a withheld center
+
+## Problem
+
+Seeding version 2 perturbed each withheld center in every warm start, with new offsets. Over 100 chained jobs, the mean initial center came within 1.2% of a remote row
+that stayed in the data, so the advice to start each job from the previous one [did not help](bugs/offsets-cancel-over-many-jobs.md). The offsets' key was also a hash
+of those centers and of the sample, against which holders could [test each guess](bugs/offset-key-can-be-enumerated.md) of a few rows.
+
+Both have one cause. `reference` reproduces a start from the rows and the public seed, so noise is a function of its inputs. If it depends on the row, the row can be enumerated.
+If it depends on anything else, it changes between jobs and cancels. A start is safe from both only if it does not depend on the row.
+[Protocol](../docs/protocol.md#fallback-centers) defines the result, seeding version 3.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A secret key of the workers | Not built. `reference` could not reproduce a real job. A persistent offset also needs a persistent amplitude: two amplitudes determine the row. |
+| A [grid](grid-rounding.md) | Rejected earlier: it determines 0/1 features. |
+| Treating a small cluster as empty | Not built. The reseeding would choose the row again each night, with new offsets. |
+| An exact copy of a withheld center of at least 10 rows | Not built. A dominant holder that estimates it subtracts its own rows. |
+| The earlier start for small clusters. For large ones a new perturbation, only if the center has moved by more than half the distance to the next one and half its offset's amplitude | Prototype in the reference. Stable indexes, below, but 17 new perturbations among 32 clusters in six nights, and the key still depends on withheld centers. It needs the projection, the small offset and a further comparison in every job. |
+| **The earlier start or released center for every withheld one** | No job depends on a withheld value, so nothing is left to estimate or to enumerate. A warm start needs no projection and no small offset. Both remain for sources of earlier releases, and for a file's centers when a holder joins. |
+
+The prototypes' exchanged indexes in the first three warm starts after k-means++, with 32 overlapping clusters, 10 iterations and 4 seeds:
+
+| Rows of two holders | Version 2 | New perturbation after a move | Always the fallback |
+|---|---|---|---|
+| 10,000 and 80 | 1.0, 0, 0 | 1.8, 0.2, 0.5 | 8.5, 3.0, 0 |
+| 4,000 and 80 | 8.5, 6.0, 8.0 | 3.2, 1.5, 1.0 | 5.2, 3.8, 1.5 |
+| 1,500 and 80 | 16.2, 14.2, 14.2 | 8.2, 3.5, 3.2 | 8.2, 3.5, 3.2 |
+
+**Wrong guess** that the unconditional fallback would exchange indexes every night. A cluster that is released once has a good fallback from then on.
+
+**Wrong guess** that a file's centers, which may be rows, can be perturbed by every warm start from that job. The cell's mean comes from the new sample, which has the
+remote row: 100 warm starts from one source still gave errors of 0.04 to 0.12. They are now perturbed only when a holder joins.
+
+For the sample, the options were a secret, or ignoring the rows that are few enough to enumerate. Uploads of fewer than 10 rows are ignored. The rule uses
+row counts and not holders, so k-means++ still does not depend on holders. It ends at 64 such rows in all, or a job of many tiny uploads would lose its sample.
+
+## Leaks
+
+`python -m experiments.warm_start_chains leaks`: 100 jobs with 200 new rows each and one remote row, in the reference, with the exact `C_0`. The error of the mean of
+the centers near the row is relative to its distance from the other rows. The ranges cover those of 10 seeds in which the row has a cluster of its own.
+
+| The cluster's first center | Later jobs | Version 2: copies | Error | Version 3: copies | Error |
+|---|---|--:|---|--:|---|
+| k-means++ | A chain | 61 to 100 | 0.03 to 0.05 | 1 | 0.24 to 0.48 |
+| | One source | 100 | 0.03 to 0.05 | 1 | 0.24 to 0.48 |
+| A file, at 0.375 | A chain | 100 | 0.02 to 0.05 | 1 | 0.375 |
+| | One source | 100 | 0.02 to 0.05 | 1 | 0.375 |
+| Reseeding | A chain | 61 to 100 | 0.02 to 0.05 | 1 | 0.22 to 0.53 |
+| Reseeding in every job | One source | 71 to 89 | 0.02 to 0.06 | **71 to 89** | **0.02 to 0.06** |
+| k-means++ in every job | | 53 to 69 | 0.03 to 0.07 | **53 to 69** | **0.03 to 0.07** |
+
+The last two remain. Such jobs share no state, and each samples and chooses the row. That needs a job or an upload that is mostly sampled, or an unchanged upload.
+Denying an isolated sampled row its center would end it, but [cost 6% to 50%](shrunk-seed-points.md) in inertia with rare clusters.
+
+`python -m experiments.warm_start_chains enumeration`: a holder of 1,000 rows simulates the job for each of the 128 values of the only foreign row, and compares its final download.
+In version 2, one value remained for all 10 seeds, after k-means++ and after a warm start. In version 3, 6 to 40 remain for nine seeds, and one for the tenth.
+A start from a file leaves 15 or 16. That remainder is the row's effect on the iterations: all 128 values give the same `C_0`.
+
+## Quality
+
+`python -m experiments.warm_start_chains indexes`: clusters whose rows mostly have another label than in the source, in six warm starts after k-means++. Means of 8 seeds,
+with 32 overlapping clusters unless stated. The inertias differ by at most 0.5%, and by 1.3% in favor of version 3 with separated clusters.
+
+| Rows of two holders | Withheld | Version 2 | Version 3 |
+|---|--:|---|---|
+| 50,000 and 200, 64 clusters | 22 | 1.1, 0.1, 0, 0, 0, 0 | **9.9, 3.1,** 0.5, 0.2, 0.1, 0 |
+| 10,000 and 80 | 15 | 1.0, 0.6, 0.5, 0, 0, 0 | **6.4, 2.4,** 0.9, 0, 0.1, 0.2 |
+| 4,000 and 80 | 15 | 8.2, 6.4, 6.6, 6.1, 6.4, 5.8 | 6.4, 2.5, 1.9, 0.6, 0.2, 0.1 |
+| 1,500 and 80 | 15 | 15.9, 14.0, 15.9, 14.9, 14.2, 14.1 | 7.8, 4.2, 3.0, 2.5, 0.9, 0.6 |
+| 10,000 and 80, bounds of 100 deviations | 14 | 13.4, 14.2, 13.9, 13.8, 13.0, 14.9 | 6.2, 2.8, 1.2, 0.5, 0.2, 0.2 |
+| 5,000 each, `minimum_release_size` 300 | 10 | 8.6, 9.2, 8.2, 8.2, 9.4, 6.5 | 3.9, 1.6, 0.9, 0.5, 0.6, 0.6 |
+| The same with 1,000 | 32 | 30.1, 28.8, 29.6, 29.5, 29.4, 29.1 | 14.2, 13.0, 12.9, 13.2, 11.0, 13.4 |
+| 10,000 or 1,500 and 80, separated clusters | 15 | At most 0.4 | At most 0.4 |
+
+The first two rows are worse for two nights: large clusters with a dominant holder restart from the centers of k-means++, which are far from converged. That is the price of the guarantee.
+
+`python -m experiments.warm_start_chains patterns`, 40 seeds: a new, remote pattern has 3 rows for three nights and then 30. It had a cluster of its own in 0, 8, 10, 28 and 28% of the chains
+in version 2, and in 0, 10, 15, 25 and 25% in version 3. On lognormal rows with about 9 of 32 centers withheld, five warm starts had a 4% lower inertia than in version 2, over 12 seeds.
+**An omitted upload of 8 remote rows beside 4,000 others raised the inertia by 52%,** over 20 seeds. Its center would have been withheld.
+
+## Cost
+
+Group 0 keeps one more object of k centers per job. Every commit names it, because task results do not survive the loss of the metadata.
+A commit does not wait for its repair, and its loss fails only a warm start from that job.
+The reseeding and its perturbation have 1,866 hops instead of 1,818, counted from the programs for 150 workers, T = 15, k = 64 and d = 32.
