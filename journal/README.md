@@ -36,6 +36,7 @@ Each file records one design decision: the problem, the options with their figur
 - [widened-cells.md](widened-cells.md): Cells that hide discrete features
 - [shrunk-seed-points.md](shrunk-seed-points.md): Seed points that are alone in the sample, and small clusters
 - [grid-rounding.md](grid-rounding.md): Cell means on a grid: a failed attempt
+- [fallback-centers.md](fallback-centers.md): Warm starts that never use a withheld center
 - [release-rule.md](release-rule.md): Which centers holders may download
 - [withheld-centers-in-clients.md](withheld-centers-in-clients.md): Verifying a result whose centers are partly withheld
 - [withheld-initial-centers.md](withheld-initial-centers.md): Initial centers that must not be a record

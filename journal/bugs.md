@@ -214,7 +214,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
-| given up | [The offsets of many jobs with one seed point cancel in their mean](bugs/offsets-cancel-over-many-jobs.md) |
+| partly fixed | [The offsets of many jobs with one seed point cancel in their mean](bugs/offsets-cancel-over-many-jobs.md) |
 | given up | [A record that occurs 10 times is released as a center](bugs/repeated-row-released-as-center.md) |
 | given up | [Two jobs over nearly the same rows reveal the rows in which they differ](bugs/two-jobs-reveal-differing-rows.md) |
 | partly fixed | [The centers of iteration 1 determine the rows that k-means++ chose](bugs/first-iteration-reveals-seed-rows.md) |

@@ -1,6 +1,6 @@
 # A few dense rows among sparse ones make the perturbation lose small clusters
 
-State: partly fixed; the rest is a documented limit. Harm: wrong answer.
+State: partly fixed. Harm: wrong answer.
 
 - **Found by:** the measurements for [widened-cells.md](../widened-cells.md).
 - **Symptom:** 8,000 rows of 64 flags, 1% of them set, and 40% in one row of a hundred: with 32 clusters the inertia is 24% above that of seeding version 1. In one run, 14 clusters had at most 25 rows instead of none. The result is still exact for its initial centers.

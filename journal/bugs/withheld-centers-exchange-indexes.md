@@ -1,6 +1,6 @@
 # Clusters whose centers the source withheld exchange their indexes
 
-State: partly fixed; the rest is a documented limit. Harm: wrong answer.
+State: partly fixed. Harm: wrong answer.
 
 - **Found by:** a model-run review of [the returning holder](returning-holder-reassigns-clusters.md), with the reference. It was never released.
 - **Symptom:** With holders of 50,000 and 200 rows, 20 to 31 of 64 centers are withheld for a dominant holder. On three data sets of overlapping clusters, a warm start on the same rows then exchanged 10 to 27 indexes. Separated clusters kept theirs.

@@ -24,7 +24,10 @@ def get_writable_mask(context: Context, group_index: int) -> int:
 
 
 def list_objects_without_quorum(context: Context, commit: Commit) -> list[str]:
-    """Return the objects of `commit` that the current inventories show on fewer than Q members."""
+    """Return the objects of `commit` that the current inventories show on fewer than Q members.
+
+    The fallback centers are no result of an iteration, so no commit waits for their repair.
+    """
     members = [get_member_mask(context, index) for index in range(context.cluster.group_count)]
     locations, quorum = context.registry.location_masks, context.cluster.group.quorum
     return [
