@@ -224,6 +224,13 @@ def test_truncated_parquet_part_is_refused_before_any_row_is_read(tmp_path):
         open_sources(tmp_path)
 
 
+def test_hidden_part_is_named_in_place_of_the_count(tmp_path):
+    for name in ("a.parquet", "_b.parquet"):
+        pq.write_table(pa.table({"x": [1], "y": [3]}), name)
+    with pytest.raises(InvalidInputError, match=r"hidden name _b\.parquet"):
+        count_records(tmp_path, 2)
+
+
 def test_compressed_file_that_is_truncated_between_frames_is_refused():
     (path := Path("a.csv.zst")).write_bytes(compress_pzstd_frame(b"x,y\n1,2\n"))
     write_manifest(path, 2)

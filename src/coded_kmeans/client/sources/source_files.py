@@ -172,6 +172,8 @@ def _open_files(
     check_parquet_summaries([file for file in sources.files if not export.has_count(file)], sources.hidden_paths)
     csv_files = data.data if isinstance(data.data, CsvFiles) else CsvFiles(paths)
     openers: dict[tuple[Any, ...], FileOpener] = {}
+    stored_row_counts: dict[Path, int] = {}
+    empty_files: list[Path] = []
     for file in sources.files:
         options = _get_csv_options(file, csv_files, export)
         if (key := tuple(options.values())) not in openers:
@@ -179,13 +181,14 @@ def _open_files(
         try:
             sources.append(source := openers[key].open_file(file))
         except EmptySourceError:
-            export.finish_file(file, 0)
             if len(sources.files) == 1:
+                export.finish_file(file, 0)
                 raise
+            empty_files.append(file)
             continue
         source.on_end = partial(export.finish_file, file)
         if source.row_count is not None:
-            export.check_row_count(file, source.row_count)
+            stored_row_counts[file] = source.row_count
     tables = (each for each in sources if not getattr(each, "has_vector_column", True))
     sources.column_names = feature_names or getattr(next(tables, None), "column_names", ())
     contexts = [opener.csv_context for opener in openers.values()]
@@ -193,7 +196,11 @@ def _open_files(
         for name, column_names in context.empty_file_columns.items():
             if column_names and hash_column_names(column_names) != hash_column_names(sources.column_names):
                 raise InvalidInputError(f"{name}: its only line differs from the column names of the other files")
-    sources.check_hidden_paths()
+    sources.check_hidden_paths()  # It names the cause of a count that is too low.
+    for file in empty_files:
+        export.finish_file(file, 0)
+    for file, row_count in stored_row_counts.items():
+        export.check_row_count(file, row_count)
     if not sources:
         raise EmptySourceError(f"{', '.join(map(str, paths))}: there are no rows")
     nonempty_paths = {path for file in sources.files for path in (file, *file.parents)}
