@@ -8,12 +8,12 @@ from unittest import mock
 
 import pytest
 
-from coded_kmeans.api.records import is_record_name
 from coded_kmeans.coordinator.handlers import redundancy
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.errors import InvalidInputError, RefusedError
+from coded_kmeans.worker.shares import get_reserve_fraction
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.recovery import ROWS, start_recovery_cluster
 
@@ -129,14 +129,14 @@ def test_upload_is_not_repeated_under_another_key(is_saved):
 def close_job_on_full_disks(cluster, monkeypatch, wait_seconds=15):
     """Holder b's upload is complete, and every disk stores only records."""
 
-    def write_only_records(disk, name, data, write=SimulatedDisk.write):
-        if not is_record_name(name):
+    def write_only_to_reserve(disk, name, data, write=SimulatedDisk.write):
+        if not get_reserve_fraction(name):
             raise OSError(errno.ENOSPC, "No space left on device")
         write(disk, name, data)
 
     with delay_validation(cluster, job_id := cluster.create_job()):
         cluster.call("admin", "seal_job", job_id)
-        monkeypatch.setattr(SimulatedDisk, "write", write_only_records)
+        monkeypatch.setattr(SimulatedDisk, "write", write_only_to_reserve)
     cluster.advance_time(wait_seconds)
     return job_id
 
