@@ -98,6 +98,7 @@ Each file records one design decision: the problem, the options with their figur
 - [faulty-disks.md](faulty-disks.md): Workers that send heartbeats but cannot do their work
 - [operations.md](operations.md): Keys, revocation and monitoring
 - [audit-log.md](audit-log.md): Recording who did what
+- [audit-copies.md](audit-copies.md): Making an audit entry as durable as its action
 - [missed-cutoff.md](missed-cutoff.md): A missed cutoff, unique names and alerts
 - [holder-minimums.md](holder-minimums.md): Minimum holder counts, and a holder's own minimums
 - [job-names.md](job-names.md): Which job a name refers to

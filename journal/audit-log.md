@@ -15,7 +15,7 @@ Only the chosen one was built. The others were rejected by reasoning.
 | An entry after each successful request | The same gap. An upload is also acknowledged by a background task, without a request, and a repeated request would be recorded twice. |
 | Entries with sequence numbers or a hash chain | Every audited transaction would depend on one counter, so uploads to different jobs would conflict. A chain without an outside anchor does not stop a coordinator from rewriting it, and a restore would fork it. |
 | Copies on the workers, as for manifests | Survives a lost store, but adds about 45,000 objects a year to every worker's inventory, which the coordinators scan every second. |
-| **One more record in the action's transaction, keyed by time and a random suffix** | Atomic without a new condition. A restore is a union of keys. Entries since the last backup are lost with the store, and a `reconcile` entry marks that. |
+| **One more record in the action's transaction, keyed by time and a random suffix** | Atomic without a new condition. A restore is a union of keys. Entries since the last backup are lost with the store, and a `reconcile` entry marks that. [Copies in segments](audit-copies.md) have since removed that loss. |
 
 Downloads bypass the coordinators. A client's report that it has finished would be as easy to omit as its request for the
 location, so the entry is written before the location is returned, and is named `request_download`. The workers, which

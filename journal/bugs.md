@@ -32,6 +32,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [With more than S full disks, a withdrawal freed no space](bugs/full-disks-block-withdrawal.md) |
 | fixed | [A hidden part with a temporary suffix was skipped](bugs/hidden-temporary-part-is-skipped.md) |
 | fixed | [Repeating the interrupted upload of an Arrow stream saved a part of its rows](bugs/interrupted-stream-loses-rows.md) |
+| fixed | [A loss of the store erased the audit log](bugs/lost-store-erases-audit-log.md) |
 | fixed | [A volume that was mounted late hid audit entries](bugs/late-volume-loses-audit-entries.md) |
 | fixed | [Later writes concealed a rollback from a running coordinator](bugs/later-writes-conceal-rollback.md) |
 | fixed | [Reconciliations that reached no quorum undid a later receipt](bugs/lost-activations-outrank-confirmed-fence.md) |
