@@ -51,3 +51,12 @@ with one row got 1,412, almost all with 32 elongated features at offset 8, and 8
 A download without the rows has neither a mean nor a range, and the centers and labels say nothing about a cluster's spread. Every label is then
 marked, and the warning names `--verify`. An option of `score` that reads the uploaded rows was rejected: without the holder's key and the upload's
 fingerprint, it would accept other rows as those, and derive estimates from them.
+
+## Cost
+
+CPU time for 1.5 million rows in memory, with 32 features and 64 clusters, in three alternating runs on a loaded machine. Nothing was optimized.
+
+| Withheld centers | Verification | `Result.score` |
+|--:|---|---|
+| 0 | 1.2 to 2.2 s | 1.3 to 1.5 s |
+| 4 | 2.3 to 2.6 s | 4.7 to 5.2 s |
