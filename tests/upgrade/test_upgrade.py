@@ -204,7 +204,7 @@ def test_saved_rows_of_the_release_are_recognized_under_any_name(cluster):
 
     cluster.start()
     job_id, rows = cluster.jobs["open"], cluster.data["a"]
-    options = {"allow_unchanged": True, "on_receipt": stop_participation}
+    options = {"allow_unchanged": True, "on_receipt": stop_participation, "record_count": 150}
     with Client(cluster.launcher.directory / "profiles/a.toml", TIMEOUT_SECONDS) as holder:
         with pytest.raises(InterruptedError, match=cluster.upload_names["open"]["a"]):
             holder.participate(job_id, rows, **options)
