@@ -49,5 +49,5 @@ and the rule uses nothing else about a replacement. It would apply to any change
 | Not built: a fence on Q earlier members | It would also stop 2 S + 1 earlier members from allowing reads of a rolled-back store. But no worker could be replaced while more than S are down. Such a read confirms nothing. |
 
 The test accepts each of n - 2 S replacements with the fewest running members, and restores the store and the S disks that know the most. On 0.4.0 it lost the job
-in 4 of 9 cases. With the fence, it lost none in those or in further seeds with groups of 4 to 9. Its first version passed on 0.4.0 whenever the store was lost, because all
+in 4 of 9 cases. With the fence, it lost none in those or in 144 further histories with groups of 4 to 9. With the earlier rule for dropping a placement, it lost the job in all 4 histories of a group of 9 with S = 1. Its first version passed on 0.4.0 whenever the store was lost, because all
 spares were absent and the wait applied. It now also runs new members with their earlier disks.

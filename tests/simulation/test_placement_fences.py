@@ -67,6 +67,10 @@ def test_earlier_members_confirm_nothing_after_successive_replacements(
     assert_earlier_members_confirm_nothing(0, group_size, threshold, is_wiped, is_spare_restored)
 
 
+def test_placement_that_most_members_lack_still_leads_to_its_confirmed_successor():
+    assert_earlier_members_confirm_nothing(1, group_size=9, threshold=1, is_wiped=True, is_spare_restored=False)
+
+
 def test_spares_and_the_next_replacement_wait_for_the_fence():
     with start_recovery_cluster(group_size=4, spare_count=2) as cluster:
         with cluster.disks[0].enter_state("read-only"), cluster.disks[1].enter_state("read-only"):
