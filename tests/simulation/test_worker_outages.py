@@ -2,6 +2,8 @@
 
 import pytest
 
+from coded_kmeans.api.records import Commit
+from coded_kmeans.coordinator.state.catalog import format_data_prefix
 from coded_kmeans.errors import UnavailableError
 from tests.simulation.recovery import ROWS, start_recovery_cluster
 
@@ -84,11 +86,13 @@ def test_complete_upload_outlasts_a_closing_and_a_restart_without_a_quorum(has_c
         cluster.assert_result(job_id, "ab")
 
 
-def test_suspect_discards_its_wrong_share_of_a_committed_object_with_s_workers_down():
+@pytest.mark.parametrize("is_fallback", [False, True])
+def test_suspect_discards_its_wrong_share_of_a_committed_object_with_s_workers_down(is_fallback):
     with start_recovery_cluster(group_size=7) as cluster:
         cluster.finish_job(source_id := cluster.create_job(), "a")
         cluster.advance_time(5)
-        [name] = [name for name in cluster.disks[0].objects if "/centers-" in name]
+        [commit] = cluster.read_records(format_data_prefix(source_id, "commit/"), Commit)
+        name = commit.fallback if is_fallback else commit.centers[0]
         share = cluster.disks[0].objects[name]
         cluster.disks[0].objects[name] = bytes([share[0] ^ 1]) + share[1:]
         cluster.workers[5].kill()
