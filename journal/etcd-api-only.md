@@ -53,6 +53,17 @@ A script stopped random members of three or five hosts, and gave each an earlier
 store by one with the constant token of early releases. It then ran `cluster up` on every host, in turn or concurrently, with etcd 3.4.23 on four loaded cores.
 In all 43 steps, every member served the same contents after at most 3 rounds and 108 s.
 
+Release 0.4.0 wrote 100,000 keys of 200 bytes and raised the term. With that store and three members on the same loaded cores, in one run:
+
+| Step | Time |
+|---|---|
+| A cold start, with the comparison of all entries | 7.8 s |
+| The comparison alone | 5.5 s |
+| The check of `--restart`, without it | 0.2 s |
+| A rejoin with the comparison, after which the member had every key | 11.8 s |
+
+The tests of members and of the store's client pass on etcd 3.4.16 and 3.4.23.
+
 ## Costs and limits
 
 - A restart beside a serving quorum copies the store. If a second member of three fails for good between the removal and the addition, the operator must delete the third's data.
