@@ -48,13 +48,26 @@ Equal row counts hid a stale part in place of a missing one, so the names are co
 |---|---|
 | `read_metadata` and `column(0).file_path` | 279 MiB for the process. It aborts on damaged column metadata. |
 | `pyarrow.dataset.parquet_dataset` | 507 MiB. The guess that it catches those exceptions was wrong: it aborted within 6,000 one-byte corruptions. |
-| A pattern for that field in Thrift's compact protocol | Chosen. It holds only the file's bytes, and cannot abort. It requires the suffix `.parquet` and a matching length, because binary statistics could match otherwise. |
+| A pattern for that field in Thrift's compact protocol | The first choice, because it cannot abort. But a string's `Statistics.min` has the same bytes: a valid fastparquet dataset with the value `ledger.parquet` in a column was refused. It also missed parts without an extension. |
+| `column(0).file_path` in a child process | Chosen. 4 of 392 one-bit corruptions aborted pyarrow 27, and the parent reports that as a damaged file. One child reads all summaries of an input, and none starts without one or with a record count. |
 
 ## Changing files
 
 Inode numbers and times both missed replacements and reported unchanged files. Now any difference only causes a comparison of contents. An upload
 already has digests of its rows. `score`, `reference` and `simulate` hash each file with XXH3 before they read it. Hashing the decoded rows instead would
 save that read, but would omit the ids.
+
+## Independent check
+
+A model that wrote none of the code tested it from the documents, on a local cluster, through the CLI and the Python client. It ran the guide's steps and its
+`psql` and pandas recipes; stale, late and vanishing manifests; republished, truncated and empty files; summary lines; patterns and links; manifests in the
+encodings of Windows tools; and ten datasets with `_metadata` by pyarrow, fastparquet and Dask. It ran neither Spark, nor Windows, nor systemd.
+
+| Finding | Fix |
+|---|---|
+| Through a link to a file or subdirectory of an export, the export's manifest was ignored: 90 of 100 rows were saved. | The directories above each link's target are searched too. Resolving only whole paths would lose an export whose parts are links themselves. |
+| If a file and its manifest were both links, its entry in `files` was not found. | The target's name matches too. |
+| The false refusal of the fastparquet dataset above. | pyarrow reads the names. |
 
 ## Cost
 

@@ -368,3 +368,33 @@ def test_separate_manifests_do_not_count_for_several_paths(parts):
     require_record_count([parts[0], manifest_paths[0]])
     with pytest.raises(InvalidInputError, match="one directory"):
         require_record_count(parts)
+
+
+@pytest.mark.parametrize("target", ["lake/day=0", "lake/day=0/part.csv"])
+def test_manifest_above_the_target_of_a_link_is_checked(parts, target):
+    (link := Path("latest")).symlink_to(target)
+    write_manifest(Path("lake"), 3)
+    with pytest.raises(InvalidInputError, match=r"found 2 records, but .*lake/_export\.manifest\.json declares 3"):
+        count_records(link)
+    require_record_count([link])
+    assert count_records(link, 2) == 2
+    write_manifest(Path("lake"), 6, files=list_entries(parts, record_count=2, sha256=CONTENT_SHA256))
+    assert count_records(link) == 2
+    parts[0].write_text(CONTENT.replace("7", "8"))
+    with pytest.raises(InvalidInputError, match="its SHA-256 is"):
+        count_records(link)
+
+
+def test_directory_of_links_into_other_exports_may_have_its_own_count(parts):
+    write_manifest(Path("lake"), 6)
+    write_file("selection/other.csv")
+    Path("selection/day=0").symlink_to("../lake/day=0")
+    write_manifest(Path("selection"), 4)
+    assert count_records("selection") == 4
+
+
+def test_file_and_its_manifest_may_both_be_links():
+    write_manifest(write_file("2027-03-02.csv"), 2, files=[{"path": "2027-03-02.csv", "sha256": CONTENT_SHA256}])
+    for suffix in (".csv", ".csv.manifest.json"):
+        Path(f"latest{suffix}").symlink_to(f"2027-03-02{suffix}")
+    assert count_records("latest.csv") == 2

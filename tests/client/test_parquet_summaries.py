@@ -111,3 +111,43 @@ def test_manifest_replaces_an_outdated_summary(tmp_path, parts):
     parts[0].unlink()
     write_manifest(tmp_path, 1)
     assert read_rows(tmp_path) == read_rows(parts[1:]) == EXPECTED_ROWS[1:]
+
+
+def write_dataset(directory, table, name):
+    collector = []
+    pq.write_table(table, directory / name, metadata_collector=collector, store_schema=False)
+    collector[0].set_file_path(name)
+    pq.write_metadata(table.schema, directory / "_metadata", collector, store_schema=False)
+
+
+def test_statistics_are_not_read_as_part_names(tmp_path):
+    """A `Statistics.min` of a string has the same Thrift encoding as a `file_path`."""
+    write_dataset(
+        tmp_path, TABLE.append_column("source", pa.array([b"ledger.parquet"] * 2, pa.binary(14))), "a.parquet"
+    )
+    content = (tmp_path / "_metadata").read_bytes()
+    # fastparquet writes the deprecated fields max (1) and min (2) before null_count (3). pyarrow omits them.
+    null_count = b"\x36\x00\x28\x0eledger.parquet"
+    assert content.count(null_count) == 1
+    footer = content[4:-8].replace(null_count, b"\x18\x0eledger.parquet" * 2 + b"\x16" + null_count[1:])
+    (tmp_path / "_metadata").write_bytes(b"PAR1" + footer + len(footer).to_bytes(4, "little") + b"PAR1")
+    assert pq.read_metadata(tmp_path / "_metadata").row_group(0).column(3).statistics.min == b"ledger.parquet"
+    assert read_rows(tmp_path) == EXPECTED_ROWS
+
+
+def test_renamed_part_without_an_extension_is_refused(tmp_path):
+    write_dataset(tmp_path, TABLE, "000000_0")
+    (tmp_path / "000000_0").rename(tmp_path / "000001_0")
+    with pytest.raises(InvalidInputError, match="000000_0 is missing"):
+        read_rows(tmp_path)
+
+
+def test_damaged_column_metadata_does_not_abort_the_process(tmp_path):
+    write_dataset(tmp_path, TABLE, "part.parquet")
+    content = (tmp_path / "_metadata").read_bytes()
+    # Making column x required contradicts its definition level histogram.
+    optional_field = b"\x25\x02\x18\x01x"
+    assert content.count(optional_field) == 1
+    (tmp_path / "_metadata").write_bytes(content.replace(optional_field, b"\x25\x00\x18\x01x"))
+    with pytest.raises(InvalidInputError, match="_metadata: the file is damaged"):
+        read_rows(tmp_path)

@@ -4,18 +4,13 @@ A whole dataset must have its row count. The selected directories must also have
 """
 
 import os
-import re
 from collections.abc import Iterable, Iterator, Set
 from contextlib import suppress
 from pathlib import Path
 
+from coded_kmeans.client.sources.parquet_part_names import read_part_names
 from coded_kmeans.errors import InvalidInputError
 
-_FILE_PATH_PATTERN = re.compile(rb"\x18(?=([\x80-\xff]?[\x01-\x7f])([^\x00-\x1f]{1,4096}\.parquet)\x16)")
-"""`ColumnChunk.file_path` in Thrift's compact protocol: field header, varint length, text, header of `file_offset`.
-
-pyarrow aborts the process on damaged column metadata, and needs about 14 times the file's size in memory.
-"""
 _ADVICE = "repeat the export into a new directory, or pass --record-count (record_count=) if _metadata is outdated"
 
 
@@ -78,18 +73,9 @@ def _check_row_count(summary_path: Path) -> None:
         )
 
 
-def _read_part_paths(summary_path: Path) -> set[Path]:
-    matches = {match.groups() for match in _FILE_PATH_PATTERN.finditer(summary_path.read_bytes())}
-    return {
-        summary_path.parent / os.fsdecode(name)
-        for varint, name in matches
-        if len(name) == sum((byte & 0x7F) << 7 * index for index, byte in enumerate(varint))
-    }
-
-
-def _check_part_names(summary_path: Path, input_files: Set[Path]) -> None:
+def _check_part_names(summary_path: Path, part_names: Iterable[str], input_files: Set[Path]) -> None:
     """Compare each directory that has both input files and listed parts."""
-    listed_paths = _read_part_paths(summary_path)
+    listed_paths = {summary_path.parent / name for name in part_names}
     directories = {path.parent for path in listed_paths} & {path.parent for path in input_files}
     for path in sorted(path for path in listed_paths ^ input_files if path.parent in directories):
         if path in listed_paths and not path.exists():
@@ -107,9 +93,15 @@ def check_parquet_summaries(files: Iterable[Path], hidden_paths: Iterable[Path])
         for directory in (*map(Path.resolve, whole_datasets.intersection(file.parents)), *real_path.parents):
             files_by_directory.setdefault(directory, set()).add(real_path)
     whole_datasets = set(map(Path.resolve, whole_datasets))
+    summary_paths = []
     for directory, input_files in files_by_directory.items():
         with suppress(PermissionError):  # A holder may have access only to its own partition.
-            if (summary_path := directory / "_metadata").is_file():
+            if (summary_path := directory / "_metadata").is_file() and os.access(
+                summary_path, os.R_OK, effective_ids=True
+            ):
                 if directory in whole_datasets or _is_whole_dataset(directory, input_files):
                     _check_row_count(summary_path)
-                _check_part_names(summary_path, input_files)
+                summary_paths.append(summary_path)
+    for summary_path, part_names in read_part_names(summary_paths).items():
+        with suppress(PermissionError):
+            _check_part_names(summary_path, part_names, files_by_directory[summary_path.parent])

@@ -2,8 +2,9 @@
 
 import hashlib
 import os
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path, PurePosixPath
 from stat import S_ISDIR
 from typing import Any
@@ -54,7 +55,7 @@ def require_record_count(paths: Sequence[Path]) -> None:
     else:
         return
     common_path = Path(os.path.commonpath(list(map(_get_absolute_path, paths))))
-    if not any(map(find_manifests, (common_path, *common_path.parents))):
+    if not any(map(find_manifests, (common_path, *common_path.parents, *_locate_through_links([common_path])))):
         raise IncompleteExportError(
             f"{_format_paths(paths)}: participate needs the record count of the source query for CSV, a directory or "
             f'several files; {advice}, as in {{"record_count": 3000}}, or pass {RECORD_COUNT_OPTION}'
@@ -111,6 +112,7 @@ class ExportCheck:
 
     A manifest applies to all input files at or below the path that it describes. They must have its record count,
     unless that path only encloses `paths`, and the selected files have a count of their own.
+    So does one above the target of a symbolic link in a file's path.
     The listing of `paths` has found `listed_manifest_paths`, perhaps without their files. `has_outer_count` means
     that the caller compares a count that includes other inputs.
     """
@@ -128,21 +130,24 @@ class ExportCheck:
         self._has_stated_count = record_count is not None or has_outer_count
         input_paths = set(map(_get_absolute_path, paths))
         export_paths = [*input_paths, *(get_export_path(_get_absolute_path(path)) for path in listed_manifest_paths)]
-        files_by_export: dict[Path, list[Path]] = {path: [] for path in export_paths}
+        locations_by_export: dict[Path, dict[Path, Path]] = {path: {} for path in export_paths}
         for file in files:
             for path in (absolute_path := _get_absolute_path(file), *absolute_path.parents):
-                files_by_export.setdefault(path, []).append(file)
+                locations_by_export.setdefault(path, {})[file] = absolute_path
         counted_selections: set[tuple[Path, ...]] = set()
-        for export_path in sorted(files_by_export, key=lambda path: (-len(path.parts), path)):
-            if not (found_paths := find_manifests(export_path)):
-                continue
-            selection = tuple(files_by_export[export_path])
-            may_be_subset = bool(selection) and input_paths.isdisjoint([export_path, *export_path.parents])
-            has_own_count = self._has_stated_count or selection in counted_selections
-            for manifest_path in found_paths:
-                self._add_manifest(manifest_path, export_path, selection, may_be_subset, has_own_count)
-            self.manifest_paths += found_paths
-            counted_selections.add(selection)
+        for export_path in sorted(locations_by_export, key=_get_depth_key):
+            locations = locations_by_export[export_path]
+            may_be_subset = bool(locations) and input_paths.isdisjoint([export_path, *export_path.parents])
+            has_own_count = self._has_stated_count or tuple(locations) in counted_selections
+            for manifest_path in find_manifests(export_path):
+                self._add_manifest(manifest_path, export_path, locations, may_be_subset, has_own_count)
+                counted_selections.add(tuple(locations))
+        locations_by_export = _locate_through_links(files)
+        for export_path in sorted(locations_by_export, key=_get_depth_key):
+            locations = locations_by_export[export_path]
+            has_own_count = all(map(self.has_count, locations))
+            for manifest_path in find_manifests(export_path):
+                self._add_manifest(manifest_path, export_path, locations, True, has_own_count)
         if record_count is not None:
             self._add_total(_Total(RECORD_COUNT_OPTION, record_count, _format_paths(paths), len(files)), files)
 
@@ -188,30 +193,59 @@ class ExportCheck:
         total.check_counts()
 
     def _add_manifest(
-        self, manifest_path: Path, export_path: Path, files: Sequence[Path], may_be_subset: bool, has_own_count: bool
+        self,
+        manifest_path: Path,
+        export_path: Path,
+        locations: Mapping[Path, Path],
+        may_be_subset: bool,
+        has_own_count: bool,
     ) -> None:
+        """`locations` maps each input file of the export to its absolute path at or below `export_path`."""
+        self.manifest_paths.append(manifest_path)
         manifest, is_directory = read_manifest(manifest_path), S_ISDIR(read_file_mode(export_path))
         if is_directory and manifest.sha256:
             raise IncompleteExportError(f"{manifest_path}: for a directory, each `sha256` belongs in `files`")
         entries = {entry.relative_path: entry for entry in manifest.files or ()}
-        for file in files:
+        for file, location in locations.items():
             expectations = self._expectations[file]
             expectations.manifests[manifest_path] = manifest
-            name = get_export_path(manifest_path).name
             if is_directory:
-                name = str(_get_absolute_path(file).relative_to(export_path))
+                entry = entries.get(PurePosixPath(location.relative_to(export_path)))
+            else:
+                names = location.name, os.path.basename(os.path.realpath(location))
+                entry = next(filter(None, (entries.get(PurePosixPath(name)) for name in names)), None)
             if manifest.files is not None:
-                expectations.entries.append((manifest_path, entries.get(PurePosixPath(name))))
+                expectations.entries.append((manifest_path, entry))
             if manifest.sha256:
-                expectations.entries.append((manifest_path, FileEntry(name, sha256=manifest.sha256)))
+                expectations.entries.append((manifest_path, FileEntry(location.name, sha256=manifest.sha256)))
         if may_be_subset and has_own_count:
             return
         for relative_path in entries if is_directory else ():
             if not read_file_mode(export_path / relative_path):
                 raise IncompleteExportError(f"{export_path / relative_path} is missing, but {manifest_path} lists it")
         if not (may_be_subset and manifest.has_file_counts):
+            files = list(locations)
             name, advice = (_format_paths(files), _SUBSET_ADVICE) if may_be_subset else (str(export_path), "")
             self._add_total(_Total(str(manifest_path), manifest.record_count, name, len(files), advice), files)
+
+
+def _locate_through_links(files: Sequence[Path]) -> dict[Path, dict[Path, Path]]:
+    """Return each directory that is above `files` only through a link's target, with those files' paths in it."""
+    resolve_path = cache(lambda path: Path(os.path.realpath(path)))
+    is_link = cache(os.path.islink)
+    locations_by_directory: dict[Path, dict[Path, Path]] = {}
+    for file in files:
+        paths = (absolute_path := _get_absolute_path(file), *absolute_path.parents)
+        for link in filter(is_link, paths):
+            location = resolve_path(link) / absolute_path.relative_to(link)
+            for directory in set(resolve_path(link).parents).difference(map(resolve_path, paths)):
+                locations_by_directory.setdefault(directory, {}).setdefault(file, location)
+    return locations_by_directory
+
+
+def _get_depth_key(path: Path) -> tuple[int, Path]:
+    """Sort the deepest path first."""
+    return -len(path.parts), path
 
 
 def _get_absolute_path(path: Path) -> Path:
