@@ -60,3 +60,15 @@ CPU time for 1.5 million rows in memory, with 32 features and 64 clusters, in th
 |--:|---|---|
 | 0 | 1.2 to 2.2 s | 1.3 to 1.5 s |
 | 4 | 2.3 to 2.6 s | 4.7 to 5.2 s |
+
+## Independent check
+
+A model that wrote none of the code repeated the problem's case on a local cluster, through the CLI and the Python client, and found no defect. Of 93 new frauds:
+
+| Result | Labels | Marked uncertain | Of 1,000 ordinary rows |
+|---|---|--:|--:|
+| `participate` of the holder with 52 such rows | The withheld cluster, estimated | 0 | 9 |
+| The same with 1 such row | The withheld cluster, estimated | 93 | 12 |
+| `download` without `--verify`, also over a verified result | Two ordinary clusters | 93 | 1,000 |
+
+The estimate was within one quantization step of the rows' mean, and was unchanged after `save` and `load`.
