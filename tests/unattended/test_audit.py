@@ -9,6 +9,7 @@ from unittest import mock
 import msgspec
 import pytest
 
+from coded_kmeans import Client
 from coded_kmeans.api.audit import AuditEntry, AuditPage, ListAuditEntries
 from coded_kmeans.api.requests import LocateResult, ResultLocation
 from coded_kmeans.coordinator.audit import log, stored_entries
@@ -176,6 +177,17 @@ def test_restore_and_loss_of_the_store_keep_every_entry(metadata, tmp_path):
             assert entries[: len(expected)] == expected
             assert [each["action"] for each in entries[len(expected) :]] == added_actions
             expected = entries
+
+
+def test_command_lists_the_entries_of_a_job_whose_deletion_is_unconfirmed(tmp_path):
+    with start_cluster() as cluster:
+        job_id, profile = cluster.create_job(), cluster.directory / "profiles/admin.toml"
+        assert cluster.admin.list_audit_entries(job_id=job_id)
+        cluster.kill_processes("workers", 0, 1)
+        with Client(profile, timeout_seconds=3) as admin, pytest.raises(UnavailableError, match="outcome is unknown"):
+            admin.delete_job(job_id)
+        entry = CommandRunner(tmp_path).read_json("audit", "--job", job_id, "--profile", profile)[-1]
+        assert (entry["action"], entry["details"]) == ("delete", {"outcome": "unconfirmed"})
 
 
 @pytest.mark.parametrize("metadata", ["sqlite", "etcd"])

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from coded_kmeans.cli.job_argument import resolve_job
+from coded_kmeans.cli.job_argument import resolve_job_without_quorum
 from coded_kmeans.cli.options import AsJson, Profile, open_client
 from coded_kmeans.cli.output.formatting import format_time, print_json, print_table
 from coded_kmeans.cli.time_option import create_time_option
@@ -26,7 +26,7 @@ def show_audit_log(
 ) -> None:
     """Print who did what and when, oldest first. A holder sees its own actions and the jobs' state changes."""
     with open_client(profile) as client:
-        job_id = None if job_id is None else resolve_job(client, job_id)
+        job_id = None if job_id is None else resolve_job_without_quorum(client, profile, job_id)
         entries = client.list_audit_entries(job_id=job_id, since=since, until=until)
     if as_json:
         print_json(entries)

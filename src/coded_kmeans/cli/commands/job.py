@@ -9,17 +9,14 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from coded_kmeans.api.job_references import parse_job_reference
-from coded_kmeans.cli.job_argument import announce_job, resolve_job
+from coded_kmeans.cli.job_argument import announce_job, resolve_job, resolve_job_without_quorum
 from coded_kmeans.cli.options import AsJson, JobFile, JobId, MetricsTimeout, Profile, Timeout, open_client
 from coded_kmeans.cli.output.formatting import format_time, print_json, print_table, read_json
 from coded_kmeans.cli.time_option import create_time_option
-from coded_kmeans.errors import CodedKMeansError, InvalidInputError, UnavailableError
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
 if TYPE_CHECKING:
     from coded_kmeans.api.requests import JobStatus
-
-LOOKUP_TIMEOUT_SECONDS = 5.0
 
 app = typer.Typer(help="Create, inspect and control jobs.")
 
@@ -179,15 +176,5 @@ def retry_job(job_id: JobId, profile: Profile) -> None:
 @app.command("delete")
 def delete_job(job_id: JobId, profile: Profile) -> None:
     """Delete a job with its shares and results. JOB is its id, or NAME@YYYY-MM-DD with a date that has ended."""
-    from coded_kmeans.client.sync_client import Client
-
     with open_client(profile) as client:
-        if parse_job_reference(job_id):
-            job_id = resolve_job(client, job_id, "delete")
-        else:  # A deletion needs fewer workers than the read that describes the job.
-            with (
-                contextlib.suppress(UnavailableError),
-                Client(profile, timeout_seconds=LOOKUP_TIMEOUT_SECONDS) as reader,
-            ):
-                resolve_job(reader, job_id)
-        client.delete_job(job_id)
+        client.delete_job(resolve_job_without_quorum(client, profile, job_id, "delete"))
