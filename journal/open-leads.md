@@ -7,7 +7,6 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | Workers that join late share one reserved incarnation. A restart between two joins might leave a stale pair key, and cost an attempt. | Read |
 | Correct clocks were reported as 12 to 18 s slow, on an overloaded machine. | Seen in 2 of 23 histories |
 | One history logged 21 timeouts of attempts on an overloaded machine. | Seen once |
-| A center differed from a checker's in a history with warm starts. That checker probably lacks their perturbation. | Seen once |
 | Concurrent tasks of k-means++ reserve no memory. Five jobs peaked at 433 of 512 MiB. | Seen, within the budget |
 | Uploads to different jobs that begin at the same moment may not count each other in the disk check. | Read |
 | Just after a full disk was freed and another one filled, three requests were refused, probably with an outdated free space. | Seen once |
