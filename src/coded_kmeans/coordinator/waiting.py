@@ -38,17 +38,20 @@ class ChangeSignal:
 
 
 async def repeat_forever(step: Callable[[], Awaitable[None]], signal: ChangeSignal, period_seconds: float) -> NoReturn:
-    """Run `step` after every change and at least once a period. A metadata outage only delays it."""
-    is_failing = False
+    """Run `step` after every change and at least once a period.
+
+    A metadata outage only delays it. Each error of an outage is logged once, since the first may omit the cause.
+    """
+    logged_errors: set[str] = set()
     while True:
         seen_count = signal.count
         try:
             await step()
-            is_failing = False
+            logged_errors.clear()
         except UnavailableError as error:
-            if not is_failing:
+            if str(error) not in logged_errors:
                 logger.warning("retrying: %s", error)
-            is_failing = True
+            logged_errors.add(str(error))
             await asyncio.sleep(RETRY_SECONDS)
         await signal.wait(period_seconds, seen_count)
 
