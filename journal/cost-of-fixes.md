@@ -145,3 +145,16 @@ On 15cbc14, the first command with 100,000 rows matched the reference too. It to
 
 On 96aa9c3, the job of 45527e3 ran with seed 20270109. **All 20 iterations equal the reference**, and no worker restarted. It took 1,883 s from the seal to the last download,
 while other tests used up to half of the cores.
+
+### The durability fixes of 0.5.0
+
+The first command with 100,000 rows ran alternately on 1244745 and on d8bbc1d, which has the audit copies, the replacement fence and the new recovery.
+The machine was a 32-core AMD EPYC that ran nothing else. All six runs matched centralized Lloyd.
+
+| Commit | Seconds from the seal to the last download | Upload, seconds | Coordinators' core-seconds |
+|---|---|---|---|
+| 1244745 | 191, 95, 119 | 78, 24, 24 | 26.8, 16.6, 19.3 |
+| d8bbc1d | 87, 87, 93 | 26, 25, 25 | 15.7, 16.0, 15.9 |
+
+The host withheld 2,525 core-seconds from the first run. No change was meant to be faster, and the pauses are random, so this shows only that the fixes have no visible cost here.
+Such a run has small frames, and says nothing about the rate at full size.

@@ -89,3 +89,17 @@ The second also had the scripts' implementation of version 1. The document suffi
 
 The difference was a bug of `reference`, which took more than 128 equally long uploads in the order of its arguments. A cluster with 129 such uploads
 agreed with the document, and with `reference` for sorted paths but not for reversed ones. On dfd57b6, both orders agree with the cluster.
+
+## Before release 0.5.0
+
+Sections 1 and 2 ran once on a965063, which has the export manifests, the audit copies, the replacement fence and the new recovery, at load averages of 100 to 250.
+None showed its bug. Of the unchanged scripts, 35 of 38 and 21 of 22 passed. No control ran, and 1244745 was not run again.
+
+| Script | Unchanged | Adapted copy |
+|---|---|---|
+| `returned_disk_ignored`, `complete_upload_expires` | The set-up failed, as on 0.4.0. | Passes, with the changes under [Adapted copies](#adapted-copies). The second checks that the upload is validating once the workers have returned. |
+| `cancelled_result_never_repaired` | The same: none of 262 cancellations omitted a batch. | Passes. After 240 s it takes any cancellation whose labels are stored but not committed. It pauses no worker. |
+| `null_partition_is_dropped` | The set-up failed, because `participate` now needs a record count. | Passes with `--record-count`. |
+| `spark_quoted_null_drops_rows` | Passes for the wrong reason: the missing count gives status 2. | Passes. It also reads the file without a count, since a count turns dropped rows into a refusal. |
+
+A second model reviewed the last two copies. The first three were written again from their descriptions, and were neither reviewed nor run on 94723cb.
