@@ -112,6 +112,25 @@ def test_closed_job_is_paused_while_an_acknowledgement_lacks_its_copies():
         cluster.assert_result(job_id, "ab")
 
 
+@pytest.mark.parametrize("fault", ["stopped", "full"])
+@pytest.mark.parametrize(("intact_count", "expected_holders"), [(2, "a"), (3, "ab")])
+def test_closed_job_omits_an_upload_only_below_2_s_plus_1_intact_workers(fault, intact_count, expected_holders):
+    """No response has shown the upload of holder b, and both counts are below Q = 5."""
+    with start_recovery_cluster() as cluster, contextlib.ExitStack() as stack:
+        with delay_validation(cluster, job_id := cluster.create_job()):
+            cluster.call("admin", "seal_job", job_id)
+            stack.enter_context(mock.patch.object(RecordStore, "store_record"))
+        cluster.run_until(lambda: cluster.read_job(job_id).upload_count == 2)
+        for index in range(intact_count, cluster.config.group_size):
+            if fault == "stopped":
+                cluster.workers[index].kill()
+            else:
+                cluster.disks[index].full_count = 1
+        stack.close()
+        cluster.advance_time(3)
+        assert "".join(each.holder for each in cluster.get_status(job_id).uploads) == expected_holders
+
+
 @pytest.mark.parametrize("stopped_index", [0, 1])
 def test_each_coordinator_lists_the_uploads_before_an_unconfirmed_withdrawal(stopped_index):
     with start_recovery_cluster(coordinator_count=2) as cluster, contextlib.ExitStack() as stack:

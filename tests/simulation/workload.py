@@ -64,7 +64,8 @@ class Workload:
         self._rejected_names = set()
         """The uploads whose version with a defect has been refused."""
         self._committed_iteration = 0
-        self._shown_names = set()
+        self._shown_uploads = Counter()
+        """By holder and row count, because a holder does not see the names of the others' uploads."""
         self._finished_holders = set()
         self._admin_operations = deque()
         self._is_admin_idle = True
@@ -127,17 +128,21 @@ class Workload:
                 return names
         raise AssertionError(f"{status} differs from the manifests {candidates}")
 
+    def _count_uploads(self, names):
+        return Counter((each.holder, len(each.rows)) for each in self._scenario.uploads if each.name in names)
+
     async def _get_status(self, client, holder=None):
         """Check that the status includes every acknowledgement and commit that any client saw before the request."""
         acknowledged_names = {name for name, is_acknowledged in self._is_acknowledged.items() if is_acknowledged}
         earlier_outcomes, change_count = dict(self._is_acknowledged), len(self._cluster.previous_manifests[self.job_id])
-        committed_iteration, shown_names = self._committed_iteration, set(self._shown_names)
+        committed_iteration, shown_uploads = self._committed_iteration, self._shown_uploads.copy()
         status = await call_until_answered(client.get_status, self.job_id)
         assert status.committed_iteration >= committed_iteration, f"{status} precedes iteration {committed_iteration}"
         self._committed_iteration = max(self._committed_iteration, status.committed_iteration)
         names = self._find_listed_names(status, holder, change_count)
-        assert shown_names - self._withdrawal_states.keys() <= set(names), f"{status} lacks one of {shown_names}"
-        self._shown_names.update(each.name for each in status.uploads if each.name)
+        listed_uploads, withdrawn_uploads = self._count_uploads(names), self._count_uploads(self._withdrawal_states)
+        assert shown_uploads <= listed_uploads + withdrawn_uploads, f"{status} lacks one of {shown_uploads}"
+        self._shown_uploads |= listed_uploads
         assert len(set(names)) == len(names) and acknowledged_names <= set(names), f"{status}: {acknowledged_names}"
         for name in names:  # The status may precede a withdrawal that ended during the request.
             outcomes = earlier_outcomes if name in self._withdrawal_states else self._is_acknowledged
