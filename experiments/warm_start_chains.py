@@ -1,6 +1,6 @@
 """What many starts reveal of one row, and what the fallback centers cost, in seeding versions 2 and 3.
 
-Usage: python -m experiments.warm_start_chains leaks | enumeration | indexes | patterns
+Usage: python -m experiments.warm_start_chains leaks | convergence | enumeration | indexes | patterns
 
 The service's centers equal the reference's, so this runs the reference. Estimators get the exact initial centers.
 """
@@ -76,6 +76,32 @@ def compare_leaks():
         copies = [near for each in copies if len(near := each[each @ REMOTE_ROW > REMOTE_ROW @ REMOTE_ROW / 2])]
         errors = np.sort([measure_error(each.mean(axis=0)) for each in copies]).round(3)
         print(f"{origin}, chained {is_chained}, version {version}: copies {list(map(len, copies))}, errors {errors}")
+
+
+def measure_chain_errors(seeding_version, origin, seed, deviation=0.1, night_count=10):
+    """Return for each warm start of a chain with empty centers the error of the initial center nearest to the row."""
+    generator, parameters, errors = np.random.default_rng(seed), create_parameters(seeding_version, 8, 32), []
+
+    def draw_rows():
+        first_rows, second_rows = generator.normal(0, deviation, (2, 100, 8))
+        return [first_rows, np.vstack([second_rows, REMOTE_ROW])]
+
+    rows = draw_rows()
+    if origin == "reseeding":
+        source = Reference(parameters, np.vstack([np.zeros(8), np.full((31, 8), -16.0)]))
+    else:
+        source = start_job(parameters, None, rows)
+    for _ in range(night_count):
+        source = start_job(parameters, finish_job(source, rows, 5), rows := draw_rows())
+        errors.append(measure_error(source.centers[source.assign(REMOTE_ROW[None])[0]]))
+    return np.array(errors)
+
+
+def compare_convergence():
+    for origin, deviation, version in itertools.product(("k-means++", "reseeding"), (0.1, 0.4), VERSIONS):
+        errors = np.array([measure_chain_errors(version, origin, seed, deviation) for seed in range(10)])
+        medians = np.median(errors, axis=0).round(2)
+        print(f"{origin}, deviation {deviation}, version {version}: medians {medians}, lowest {errors.min():.2f}")
 
 
 def count_matching_rows(seeding_version, start, seed):
@@ -165,5 +191,5 @@ def compare_patterns():
 
 
 if __name__ == "__main__":
-    commands = compare_leaks, compare_enumeration, compare_indexes, compare_patterns
-    dict(zip(("leaks", "enumeration", "indexes", "patterns"), commands, strict=True))[sys.argv[1]]()
+    commands = compare_leaks, compare_convergence, compare_enumeration, compare_indexes, compare_patterns
+    {command.__name__.removeprefix("compare_"): command for command in commands}[sys.argv[1]]()

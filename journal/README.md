@@ -123,7 +123,7 @@ Each file records one design decision: the problem, the options with their figur
 
 - [open-leads.md](open-leads.md): Suspected bugs that are neither reproduced nor refuted
 - [bugs.md](bugs.md): Every bug that release 0.4.0 addressed, with its state
-- [promise-review.md](promise-review.md): Promises and fault tests of release 0.4.0, compared with 0.3.0
+- [promise-review.md](promise-review.md): Promises and fault tests of releases 0.4.0 and 0.5.0, each compared with its predecessor
 - [reference.md](reference.md): The centralized Lloyd that every result must equal
 - [privacy-audit.md](privacy-audit.md): Testing for leaks that change no result
 - [privacy-audit-of-slices.md](privacy-audit-of-slices.md): The privacy audit of slices

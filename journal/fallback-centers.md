@@ -59,6 +59,27 @@ Denying an isolated sampled row its center would end it, but [cost 6% to 50%](sh
 In version 2, one value remained for all 10 seeds, after k-means++ and after a warm start. In version 3, 6 to 40 remain for nine seeds, and one for the tenth.
 A start from a file leaves 15 or 16. That remainder is the row's effect on the iterations: all 128 values give the same `C_0`.
 
+## Empty centers converged on the row
+
+A model-run review found that the first version 3 still leaked, and faster than version 2. The tests above have two clusters, and so no spare empty center.
+A withheld cluster restarts at an offset from its row, so that row looks uncovered, and an empty center is reseeded onto it. The new offset is a third of the distance to the
+previous copy. The losing copy becomes empty, and the next job repeats that. In version 2, the seed point was the row itself, whose distance was 0.
+
+`python -m experiments.warm_start_chains convergence`: 32 clusters after k-means++, and 200 new rows a night. The error is that of a single initial center, and the median of 10 seeds.
+
+| Deviation of the rows | Seeding | Warm starts 1 to 5 | Chains that fell below 0.1 in ten |
+|--:|---|---|--:|
+| 0.1 | Version 2 | 0.37, 0.32, 0.39, 0.38, 0.37 | 0 |
+| | Version 3, choosing among all rows | **0.36, 0.14, 0.07, 0.05, 0.04** | **10** |
+| | Version 3 | 0.37 in each | 0 |
+| 0.4 | Version 3, choosing among all rows | **0.35, 0.33, 0.23, 0.15, 0.12** | **5** |
+| | Version 3 | 0.35 in each | 0 |
+
+The rounds now ignore each row whose nearest seed point is flagged. That needs one reshare, since the other products go into steps that accept the product degree.
+Ignoring only small clusters was not built: a record with 10 copies at one holder is withheld too, and would still be approached.
+A row can get a second copy if a released center is nearer to it than its first copy. That was not seen in these chains.
+If every center is withheld, no row is eligible, and an empty center's seed point is at the lower bounds.
+
 ## Quality
 
 `python -m experiments.warm_start_chains indexes`: clusters whose rows mostly have another label than in the source, in six warm starts after k-means++. Means of 8 seeds,
@@ -77,12 +98,15 @@ with 32 overlapping clusters unless stated. The inertias differ by at most 0.5%,
 
 The first two rows are worse for two nights: large clusters with a dominant holder restart from the centers of k-means++, which are far from converged. That is the price of the guarantee.
 
+One perturbed copy of such a center, made once and then carried as its fallback, was prototyped in the reference. It gave 1.1, 0.4 and 1.0, 0.5 for these two rows, but 8.2, 1.6 and 15.9, 5.9 for the next two.
+It prevents averaging, but `C_0` depends on a withheld value again, so holders who know the sample can enumerate a few foreign rows. It also needs a further secret flag per center. It was not built.
+
 `python -m experiments.warm_start_chains patterns`, 40 seeds: a new, remote pattern has 3 rows for three nights and then 30. It had a cluster of its own in 0, 8, 10, 28 and 28% of the chains
-in version 2, and in 0, 10, 15, 25 and 25% in version 3. On lognormal rows with about 9 of 32 centers withheld, five warm starts had a 4% lower inertia than in version 2, over 12 seeds.
+in version 2, and in 0, 10, 8, 18 and 18% in version 3, or 0, 10, 15, 25 and 25% while it chose among all rows. On lognormal rows with about 9 of 32 centers withheld, five warm starts had a 4% lower inertia than in version 2, over 12 seeds.
 **An omitted upload of 8 remote rows beside 4,000 others raised the inertia by 52%,** over 20 seeds. Its center would have been withheld.
 
 ## Cost
 
 Group 0 keeps one more object of k centers per job. Every commit names it, because task results do not survive the loss of the metadata.
 A commit does not wait for its repair, and its loss fails only a warm start from that job.
-The reseeding and its perturbation have 1,866 hops instead of 1,818, counted from the programs for 150 workers, T = 15, k = 64 and d = 32.
+The reseeding and its perturbation have about 1,870 hops instead of 1,818, counted from the programs for 150 workers, T = 15, k = 64 and d = 32.

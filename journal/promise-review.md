@@ -1,4 +1,6 @@
-# Promises and fault tests of release 0.4.0, compared with 0.3.0
+# Promises and fault tests, compared with the previous release
+
+[Release 0.5.0](#tests-that-changed-for-release-050) is in the last section. The others compare 0.4.0 with 0.3.0.
 
 A model-run review found five promises worded more weakly than at 94723cb. A second one compared them, by reading c3c2588, with the fixes that were required.
 
@@ -189,3 +191,49 @@ Models that had not written these changes read them.
 | `test_seal_after_the_cutoff_succeeds_only_if_the_job_starts` | The test was wrong. It failed once in CI, and in 1 of 3 runs whose exclusions ended 0.6 s late: a refusal after a repetition is rightly an unknown outcome. The replacement is as strict, because it then requires the refusal of a second seal. |
 | `test_damaged_report_is_neither_shown_nor_blocks_the_seal` | It required an unavailable status, although the coordinator now repairs the record. The replacement is stricter: it checks the repair, and then damages the record again. It fails without the checksum, and without the repair. |
 | The expected failure for sparse CSV sections | Its case became a test. The expected failure now has a shorter section. |
+
+## Tests that changed for release 0.5.0
+
+A model that had written none of these changes compared them with 1244745. A verdict without a mutant or a run is from reading.
+
+### The status of a closed job
+
+`tests/simulation/workload.py` was loosened twice, after seeds 300005 and 18 had failed. **The checker was wrong.** The documents of 0.4.0 allow the earlier uploads in the status of a closed job, if too few workers hold the later ones.
+A scripted history gives the same status in both releases, with stopped workers and with full disks. Their table spoke only of responsive workers, so its heading was imprecise for full disks.
+
+The new checker admitted more than that, in two ways:
+
+| Gap | Change |
+|---|---|
+| An upload that a holder had seen without its name could vanish from a later status. | The checker counts shown uploads by holder and row count. |
+| It accepts earlier uploads with fewer than Q workers, and the documents only with fewer than 2 S + 1. | `test_closed_job_omits_an_upload_only_below_2_s_plus_1_intact_workers` tests that limit. With Q planted in place of 2 S + 1, it is the only failure in its file. |
+
+### Other files
+
+| File in `tests/` | Verdict |
+|---|---|
+| `simulation/invariants.py`, `test_worker_outages.py`, `test_deletions.py` | Stricter: fallback centers, and further cases |
+| `simulation/test_validating_uploads.py` | As strict. The mock admits what the real reserve admits, which now includes the audit entry of a record. Shares are still refused. |
+| `simulation/test_replacements.py` | As strict. The wait of 3 s precedes the fault, and keeps it unknown to the coordinator. The unchanged final placement proves that the full spare was chosen. The other changes follow from the fence of replacements. |
+| `simulation/test_absent_workers.py` | The five tests of revoked spares tested a list that the fence has replaced. `test_placement_fences.py` needs no spare at all for a recovery, and the list of 0.4.0 keeps a test. |
+| `simulation/test_absent_volumes.py`, `test_recovery.py`, `coordinator/test_replacement.py` | The same final assertions. Unfenced replacements are now written directly, and rebuilds first start empty workers. |
+| `simulation/test_fences.py` | Required: an old snapshot's removal that the workers lack no longer applies. One that they hold got a test. |
+| `simulation/test_linear_checksums.py` | Weaker, as required: a share without a checksum needs D + 2 senders, so in a group of 4 it no longer survives S lost disks. `test_unchecked_shares.py` asserts that loss and its report. |
+| `simulation/test_regressions.py`, `masks/test_preemption.py` | Only a further argument of a heartbeat |
+| `coordinator/test_release_guard.py` | Deleted with the guard. No fix required that. The upgrade stops all hosts, and the changelog states the change. |
+| `cluster/test_etcd_comparison.py`, `test_etcd_term.py` | They tested access to etcd's files, which had to end. |
+| `cluster/test_etcd_identity.py`, `test_etcd_members.py` | Their faults are in `test_etcd_recovery.py`, and the tests of the election moved unchanged. Weaker for the store, as required: a restarted member need not keep its id, and a store with mixed histories need not keep its keys. `test_nothing_confirmed_is_lost_with_the_store` asserts uploads, cancellations and audit entries instead, in two such histories. |
+| `privacy/test_offset_key.py`, `test_perturbation.py`, `test_reseeding.py`, `test_seed_leaks.py` | As strict. They run version 3, with a source of version 2 where they need a withheld value. |
+| `starts/test_warm_start.py` | **Weaker without need.** No test ran the coordinator's projection or small offset any more, which the first warm start after an upgrade uses. `test_sources_without_fallback.py` now does, and fails with either one removed. |
+| `starts/test_reseeding.py` | The bound on hops was 5% higher for both sizes, and measured a task without fallback centers. It now measures the real task: the earlier bound for 64 clusters (962 of 1,114 hops), and 2% more for 1,024 (1,130). The test of a dominant holder's indexes holds only for sources of version 2, as its name now says. |
+| `starts/support.py`, `test_corruption.py`, `test_processes.py`, `test_programs.py` | As strict, for version 3. The k-means++ of version 2 differs only by its sample. |
+| `upgrade/` | Stricter: an archive of 0.4.0. Its generator bounds the status, and the test still requires the interrupted iteration. |
+
+`simulation/test_moved_batches.py` is unchanged. Seed 2 seemed to have become slower, from 42 to 47 CPU seconds. Its history now has 20 attempts to copy a batch instead of 8, and 5% more function calls.
+In a profile, the audit log's maintenance takes 1% of the time, and recovery 1.7% instead of 2.2%. One further run of the three seeds took 43, 43 and 47 s at 1244745, and 40, 43 and 40 s now. No waste was found.
+
+### Seeding version 3
+
+The review found that [empty centers converged on a withheld row](fallback-centers.md#empty-centers-converged-on-the-row), and fixed that. The fix has had no independent review.
+Before it, two chains of eight warm starts ran on 12 worker processes, from a file and from k-means++. Each source was deleted after its copy. The chains lost the store
+before a creation, in an open job, during the start and after a commit, lost disks, and changed their holders. Every download equaled the reference.

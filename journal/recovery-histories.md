@@ -16,7 +16,7 @@ that no cluster reaches, so that its saved state has `C_0`, withheld centers inc
 | 2 | 1244745 | 616 | 488 | 0 |
 | 3 | d565be8 or the same `lloyd/`, and d8bbc1d | 884 | 682 | 0 |
 
-The model needed no correction. The first chains never shrank a seed point of k-means++, and in version 3 gave one small offset, so further ones
+That was before the reseeding [ignored the rows of withheld clusters](fallback-centers.md#empty-centers-converged-on-the-row). The model needed no correction. The first chains never shrank a seed point of k-means++, and in version 3 gave one small offset, so further ones
 had 70,000 rows with isolated ones, or a dominant holder. Both versions then covered widened, empty and shrunk cells, dropped bits, projections and small offsets.
 
 On real processes with version 2, all 14 warm starts equal the new model, 3 of them at 1244745. The old model gives other centers for 4 of them,

@@ -11,4 +11,4 @@ State: partly fixed. Harm: wrong answer.
   **Left by that fix:** a cluster below the source's `minimum_release_size` is perturbed as before, because its holders have forbidden the disclosure of that mean. So is one with too few rows for the new offset: below about 128, if the bounds span 16 of its deviations. An only holder's centers are first [projected](warm-start-known-offset-key.md), and a prototype then exchanged 0 to 5 indexes instead of 13 to 26. Each of these movements hides rows, so none was removed.
   Seeding version 3 restarts withheld centers from [fallback centers](../fallback-centers.md) instead. Those cases then exchange fewer indexes each night, but large clusters with a dominant holder exchange more in the first two warm starts after k-means++. [The job file's page](../../docs/job-file.md#from-an-earlier-job) states that limit.
 - **Cost:** A warm start's perturbation has 904 hops instead of 824, counted for 150 workers, k = 64 and d = 32. The smaller offsets [cancel](offsets-cancel-over-many-jobs.md) in the mean of many warm starts from one source too.
-- **Test:** `tests/starts/test_reseeding.py::test_clusters_with_a_dominant_holder_keep_their_indexes`, for a source without fallback centers, and `test_withheld_clusters_keep_their_indexes_later_in_a_chain`. `tests/privacy/test_seed_leaks.py::test_dominant_holder_cannot_subtract_its_rows_from_a_large_cluster` and `tests/privacy/test_perturbation.py` have negative controls.
+- **Test:** `tests/starts/test_reseeding.py::test_clusters_with_a_dominant_holder_keep_their_indexes_after_a_source_without_fallback_centers`, and `test_withheld_clusters_keep_their_indexes_later_in_a_chain`. `tests/privacy/test_seed_leaks.py::test_dominant_holder_cannot_subtract_its_rows_from_a_large_cluster` and `tests/privacy/test_perturbation.py` have negative controls.

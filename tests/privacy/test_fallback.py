@@ -12,9 +12,17 @@ from coded_kmeans.evaluation.reference_state import load_state, save_state
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.reference import Reference
 from coded_kmeans.lloyd.seeding import reseeding
+from coded_kmeans.lloyd.seeding.reference import choose_replacements
 from coded_kmeans.mpc.primitives.reshare import reshare
 from experiments.seed_leaks import RECOVERY_RATIO, create_parameters, list_uploads
-from experiments.warm_start_chains import ORIGINS, finish_job, list_initial_centers, measure_error, start_job
+from experiments.warm_start_chains import (
+    ORIGINS,
+    finish_job,
+    list_initial_centers,
+    measure_chain_errors,
+    measure_error,
+    start_job,
+)
 from tests.privacy.test_release import measure_release_leak
 from tests.privacy.test_seeding import COALITION, COALITIONS, GROUP, LowDegreePadPool, each_group
 from tests.support import scenarios
@@ -32,6 +40,21 @@ def test_chain_of_warm_starts_has_one_copy_of_a_remote_row(seeding_version, is_l
     centers = list_initial_centers(seeding_version, origin, is_chained=True, seed=ISOLATING_SEED)
     assert len(np.unique(centers, axis=0)) == (len(centers) if is_leaking else 1)
     assert (measure_error(centers.mean(axis=0)) < RECOVERY_RATIO) == is_leaking
+
+
+@pytest.mark.parametrize("ignores_withheld_rows", [True, False])
+@pytest.mark.parametrize("origin", ["k-means++", "reseeding"])
+def test_empty_centers_of_a_chain_approach_a_remote_row_only_if_it_can_be_chosen_again(
+    monkeypatch, origin, ignores_withheld_rows
+):
+    def choose_among_all_rows(parameters, sample, centers, source_counts, is_flagged):
+        return choose_replacements(parameters, sample, centers, source_counts, np.zeros_like(is_flagged))
+
+    if not ignores_withheld_rows:
+        monkeypatch.setattr("coded_kmeans.lloyd.reference.choose_replacements", choose_among_all_rows)
+    errors = np.array([measure_chain_errors(3, origin, seed) for seed in range(5)])
+    assert (errors.min(axis=1) > RECOVERY_RATIO).tolist() == [ignores_withheld_rows] * 5
+    assert (errors == errors[:, :1]).all() == ignores_withheld_rows
 
 
 @each_version
@@ -80,14 +103,17 @@ def test_row_that_an_only_holder_could_download_never_becomes_a_fallback_center(
 
 
 @each_group
-def test_replacement_leaks_only_with_pads_of_a_lower_degree(monkeypatch, group):
-    """The whole polynomials of the centers, the flags and the fallback centers are secret."""
+@pytest.mark.parametrize(
+    ("run_step", "operand_count"), [(reseeding.replace_flagged_centers, 3), (reseeding.find_eligible_rows, 2)]
+)
+def test_step_leaks_only_with_pads_of_a_lower_degree(monkeypatch, group, run_step, operand_count):
+    """The whole polynomials of all operands are secret."""
     coalition = COALITIONS[group]
 
     def run_scenario(recorder, variant):
-        shares = scenarios.create_inputs(PRIME_FIELD, group, coalition, group.degree, 3, variant)
-        operands = np.split(shares.reshape(group.size, 1, 3), 3, axis=2)
-        recorder.run_attempt(Network(group), bind_function(reseeding.replace_flagged_centers, *operands))
+        shares = scenarios.create_inputs(PRIME_FIELD, group, coalition, group.degree, operand_count, variant)
+        operands = np.split(shares.reshape(group.size, 1, operand_count), operand_count, axis=2)
+        recorder.run_attempt(Network(group), bind_function(run_step, *operands))
 
     assert RankTest(run_scenario, coalition).measure_leak(PRIME_FIELD) == 0
     monkeypatch.setattr(reseeding, "reshare", functools.partial(reshare, pool_type=LowDegreePadPool))

@@ -9,6 +9,7 @@ from coded_kmeans.api.tasks import ReseedTask, SeedTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.reference import Fallback, Reference
 from coded_kmeans.lloyd.seeding import plan
+from coded_kmeans.lloyd.seeding.reference import choose_replacements
 from coded_kmeans.planning.programs import build_program
 from experiments.warm_start_chains import measure_indexes
 from tests.starts.support import (
@@ -95,6 +96,18 @@ def test_fallback_replaces_withheld_centers(monkeypatch, is_from_file, precision
     assert is_from_file or next_fallback[3] == 105
 
 
+@pytest.mark.parametrize(("seeding_version", "expected_point"), [(2, 250), (3, 40)])
+def test_rounds_ignore_the_rows_of_a_withheld_cluster(monkeypatch, seeding_version, expected_point):
+    """Center 1 is withheld and the nearest of row 250. Center 2 is empty. Each round is a task."""
+    monkeypatch.setattr("tests.starts.support.list_reseeding_splits", lambda *_: [3, 4, 5])
+    parameters = set_seeding_version(create_job(3, 1, 8).parameters, seeding_version)
+    rows, centers = np.array([[10]] * 8 + [[40], [250]]), np.array([[10], [150], [0]])
+    source, flags = (centers, np.array([9, 1, 0])), np.array([False, True, False])
+    assert choose_replacements(parameters, rows, *source, flags)[1].tolist() == [[expected_point]]
+    fallback = Fallback(centers, is_from_file=False) if seeding_version > 2 else None
+    check_reseeding(parameters, [rows], *source, flags, CHECKED_GROUP, ALL_FAULTS, fallback=fallback)
+
+
 @pytest.mark.parametrize(("seeding_version", "precision_bits"), [(1, 27), (2, 8)])
 def test_reseeding_in_one_task_per_step(monkeypatch, seeding_version, precision_bits):
     """Center 2 loses the tie with center 1 of the previous task. Two of the four rounds are used."""
@@ -165,7 +178,7 @@ def count_exchanged_indexes(row_count):
 
 
 @pytest.mark.parametrize("row_count", [6000, 10_000])
-def test_clusters_with_a_dominant_holder_keep_their_indexes(row_count):
+def test_clusters_with_a_dominant_holder_keep_their_indexes_after_a_source_without_fallback_centers(row_count):
     withheld_count, exchanged_count = count_exchanged_indexes(row_count)
     assert withheld_count >= 10 and exchanged_count == 0
 
@@ -205,10 +218,11 @@ def test_first_four_empty_centers_take_distinct_rows_under_faults(monkeypatch):
     assert len(set(reference.quantized_centers[reference.is_withheld, 0]) & set(range(100))) == 4
 
 
-@pytest.mark.parametrize("cluster_count", [64, 1024])
-def test_cost_at_the_consortiums_size_is_at_most_about_that_of_a_task_of_k_means_plus_plus(cluster_count):
+@pytest.mark.parametrize(("cluster_count", "hop_ratio"), [(64, 1), (1024, 1.02)])
+def test_cost_at_the_consortiums_size_is_at_most_about_that_of_a_task_of_k_means_plus_plus(cluster_count, hop_ratio):
     parameters = create_job(cluster_count, 32, 16).parameters
     row_count = sum(plan.count_sampled_rows(parameters, [15_000_000] * 40, is_reseeding=True))
-    tasks = ReseedTask(parameters, row_count, (), "", "", None), SeedTask(parameters, 32800, (), None, 0, 8)
+    options = {"fallback": "", "perturbs_fallback": False, "large_cluster_size": 10}
+    tasks = ReseedTask(parameters, row_count, (), "", "", "", **options), SeedTask(parameters, 32800, (), None, 0, 8)
     reseeding, seeding = (build_program(CONSORTIUM_GROUP, task).predict_cost() for task in tasks)
-    assert reseeding.hop_count < 1.05 * seeding.hop_count and reseeding.sent_bytes < seeding.sent_bytes / 3
+    assert reseeding.hop_count < hop_ratio * seeding.hop_count and reseeding.sent_bytes < seeding.sent_bytes / 3

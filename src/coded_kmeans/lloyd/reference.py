@@ -125,7 +125,7 @@ class Reference:
         elif projects_centers:
             centers[self.is_withheld] = project_centers(parameters, sample, centers[self.is_withheld])
         if source_counts is not None:
-            indexes, rows = choose_replacements(parameters, sample, centers, source_counts)
+            indexes, rows = choose_replacements(parameters, sample, centers, source_counts, self.is_withheld)
             centers[indexes], self.is_withheld[indexes], is_perturbed[indexes] = rows, True, True
         perturbed = perturb_points(parameters, sample, centers, sum(count for count, _ in uploads), True, large_counts)
         fallback_centers[is_perturbed] = perturbed[is_perturbed]

@@ -263,7 +263,8 @@ def _add_reseeding(program: Program, task: ReseedTask) -> dict[ObjectKind, Shari
         state = add_centers(sample, state, centers[steps.start : steps.stop], is_projected, plan)
     if not (rounds := range(len(state.points) - len(centers), steps.stop - len(centers))):
         return {"seeding": state.flatten_values()}
-    state, is_empty = run_rounds(sample, state, _read_source_counts(program, task), rounds, plan)
+    ignored_flags = get_flags() if task.parameters.has_fallback_centers else None
+    state, is_empty = run_rounds(sample, state, _read_source_counts(program, task), ignored_flags, rounds, plan)
     if task.end_step:
         return {"seeding": state.flatten_values()}
     flags, fallback = get_flags(), None

@@ -102,14 +102,20 @@ def project_centers(
 
 
 def choose_replacements(
-    parameters: JobParameters, sample: NDArray[np.int64], centers: NDArray[np.int64], source_counts: NDArray[np.int64]
+    parameters: JobParameters,
+    sample: NDArray[np.int64],
+    centers: NDArray[np.int64],
+    source_counts: NDArray[np.int64],
+    is_flagged: NDArray[np.bool_],
 ) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
     """Return the indexes of the empty `centers` that a warm start replaces, and their quantized replacements."""
     plan = SeedingPlan(parameters, len(sample))
     rows = sample >> plan.dropped_bits
     distances = np.stack([((rows - center) ** 2).sum(axis=1) for center in centers >> plan.dropped_bits])
-    indexes = np.setdiff1d(np.flatnonzero(source_counts == 0), distances.argmin(axis=0))[: len(plan.reseeding_rounds)]
-    return indexes, _run_rounds(plan, sample, distances.min(axis=0), len(indexes))
+    nearest_indexes = distances.argmin(axis=0)
+    indexes = np.setdiff1d(np.flatnonzero(source_counts == 0), nearest_indexes)[: len(plan.reseeding_rounds)]
+    is_ignored = is_flagged[nearest_indexes] & parameters.has_fallback_centers
+    return indexes, _run_rounds(plan, sample, np.where(is_ignored, 0, distances.min(axis=0)), len(indexes))
 
 
 Words = NDArray[np.uint32]

@@ -5,6 +5,8 @@ center replaces it before any other step.
 
 A center is empty if it had no row in the source's final update, and is the nearest center of no sampled row. A fixed
 number of k-means++ rounds continues from all copied centers, and the i-th empty center takes the row of round i.
+They ignore the rows of withheld clusters. A fallback center is offset from such a row, so the rounds would choose the
+row again in each job, with ever smaller offsets (leak).
 
 The steps are the same whichever centers are empty, if any, and no comparison is opened (leak).
 """
@@ -28,6 +30,7 @@ from coded_kmeans.lloyd.seeding.rounds import (
     encode_row_values,
     encode_row_weights,
     get_sample_format,
+    select_eligible,
 )
 from coded_kmeans.lloyd.seeding.sample import drop_low_bits, encode_slot_indicators
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
@@ -140,20 +143,35 @@ def add_centers(
     return ReseedingState(minima, concatenate([state.points, points]), is_nearest)
 
 
+def find_eligible_rows(flags: Sharing, is_nearest: Sharing) -> Sharing:
+    """Return is_eligible[column], which is 0 if the center with is_nearest[center, column] has flags[center, 1] set."""
+    return 1 - reshare(flags.swap_axes(0, 1) @ is_nearest)[0]
+
+
 def run_rounds(
-    sample: Sharing, state: ReseedingState, source_counts: Sharing, rounds: range, plan: SeedingPlan
+    sample: Sharing,
+    state: ReseedingState,
+    source_counts: Sharing,
+    flags: Sharing | None,
+    rounds: range,
+    plan: SeedingPlan,
 ) -> tuple[ReseedingState, Sharing]:
-    """Return the state after `rounds`, and is_empty[center]. `source_counts` are of the source's final update."""
+    """Return the state after `rounds`, and is_empty[center]. `source_counts` are of the source's final update.
+
+    The rounds ignore each row whose nearest copied center has flags[center, 1] set.
+    """
     program, cluster_count = sample.program, len(source_counts)
     program.stage = "nearest"
-    sums = reshare_slot_sum(concatenate([state.row_values[:cluster_count], state.distances[None]]).sum(axis=1))
+    is_nearest = state.row_values[:cluster_count]
+    is_eligible = None if flags is None else find_eligible_rows(flags, is_nearest)
+    sums = reshare_slot_sum(concatenate([is_nearest, select_eligible(state.distances, is_eligible)[None]]).sum(axis=1))
     # One conversion yields both the signs of the counts and the bits of the potential.
     counts = offset_differences(sums[:-1] + source_counts, COMPARABLE_BITS)
     bits = decompose_values(concatenate([counts, sums[-1:]]), COMPARABLE_BITS + 1)
     current = SeedingState(state.distances, compute_fractions(bits[:-1, -1:])[0], state.points.reshape(-1))
     draws, row_values = derive_draws(sample, plan, rounds), [state.row_values]
     for index in range(len(rounds)):
-        previous, current = current, choose_center(sample, current, draws[index], plan)
+        previous, current = current, choose_center(sample, current, draws[index], plan, is_eligible=is_eligible)
         row_values.append((previous.distances - current.distances)[None])
     points = current.centers.reshape(cluster_count + rounds.stop, -1)
     return ReseedingState(current.distances, points, concatenate(row_values)), 1 - bits[-1, :-1]

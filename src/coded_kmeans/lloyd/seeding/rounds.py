@@ -105,9 +105,16 @@ def _add_earlier_slots(slots: Array) -> Array:
     return PRIME_FIELD.matmul(np.tri(len(slots), k=-1, dtype=np.uint64), slots)
 
 
-def _draw_candidates(sample: Sharing, state: SeedingState, draws: Sharing, plan: SeedingPlan) -> Sharing:
+def select_eligible(distances: Sharing, is_eligible: Sharing | None) -> Sharing:
+    """Return distances[..., column], with 0 where is_eligible[column] is 0. With None, every row is eligible."""
+    return distances if is_eligible is None else distances * is_eligible
+
+
+def _draw_candidates(
+    sample: Sharing, state: SeedingState, draws: Sharing, plan: SeedingPlan, is_eligible: Sharing | None
+) -> Sharing:
     """Return candidates[trial, feature + squared norm], each a row with a probability proportional to its distance."""
-    sums = accumulate_values(state.distances)
+    sums = accumulate_values(select_eligible(state.distances, is_eligible))
     sums += reshare(sums[-1:], _add_earlier_slots)
     exceeds = find_positive(sums[None] - draws @ state.fractions[:, None], plan.potential_bits)
     sample.program.stage = "trials"
@@ -141,18 +148,26 @@ def compute_fractions(bits: Sharing) -> Sharing:
 
 
 def choose_center(
-    sample: Sharing, state: SeedingState, draws: Sharing, plan: SeedingPlan, incumbent: SeedingState | None = None
+    sample: Sharing,
+    state: SeedingState,
+    draws: Sharing,
+    plan: SeedingPlan,
+    incumbent: SeedingState | None = None,
+    is_eligible: Sharing | None = None,
 ) -> SeedingState:
-    """Run one round with draws[trial, bit], and return the state with one more center. An `incumbent` wins ties."""
+    """Run one round with draws[trial, bit], and return the state with one more center. An `incumbent` wins ties.
+
+    Only the rows with is_eligible[column] are drawn, and count towards a potential.
+    """
     program, bit_count = sample.program, plan.potential_bits
     program.stage = "trials"
-    candidates = _draw_candidates(sample, state, draws, plan)
+    candidates = _draw_candidates(sample, state, draws, plan, is_eligible)
     distances = _lower_distances(sample, state.distances, candidates, plan)
     candidates = candidates[:, :-1]
     if incumbent is not None:
         distances = concatenate([incumbent.distances[None], distances])
         candidates = concatenate([incumbent.centers[None, len(state.centers) :], candidates])
-    potentials = reshare_slot_sum(distances.sum(axis=1))
+    potentials = reshare_slot_sum(select_eligible(distances, is_eligible).sum(axis=1))
     # One conversion yields both the order of the potentials and their bits.
     differences = offset_differences(subtract_pairs(potentials), bit_count)
     bits = decompose_values(concatenate([differences, potentials[:, None]], axis=1), bit_count + 1)
