@@ -15,7 +15,9 @@ from coded_kmeans.api.config import ClusterConfig, load_config
 from coded_kmeans.cluster.addresses import is_listening
 from coded_kmeans.cluster.directory import initialize_cluster
 from coded_kmeans.cluster.launcher import LocalCluster
+from coded_kmeans.cluster.process import LocalProcess
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
+from tests.cli.support import wait_until
 
 SERVER_SCRIPT = """
 import os, pathlib, signal, socket, sys, tomllib
@@ -172,3 +174,17 @@ def test_process_that_cannot_be_spawned_does_not_keep_the_others_stopped(cluster
     with pytest.raises(FileExistsError):
         cluster.start(detach=False)
     assert [status.state for status in get_statuses(cluster)] == ["stopped", "running", "running", "running"]
+
+
+def test_process_that_executes_another_program_stays_running(tmp_path):
+    """A waiting etcd member does that, and the command line is empty during `execve`."""
+    process = LocalProcess(tmp_path, 0, "127.0.0.1:1", tmp_path / "data")
+    script = 'exec /bin/sh -c "$0" "$0"'
+    child = process.spawn(["/bin/sh", "-c", script, script], None)
+    try:
+        wait_until(process.get_handle)
+        assert {process.get_status().state for _ in range(2000)} == {"running"}
+    finally:
+        child.kill()
+        child.wait()
+    assert process.get_status().state == "stopped"

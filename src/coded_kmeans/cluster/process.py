@@ -23,6 +23,8 @@ from coded_kmeans.errors import CodedKMeansError
 ProcessState: TypeAlias = Literal["running", "paused", "stopped"]
 
 _LOG_TAIL_BYTES = 4000
+_PF_EXITING = 0x4
+"""In the `flags` field of /proc/PID/stat."""
 _PROXY_VARIABLES = ("all_proxy", "http_proxy", "https_proxy")
 _WRITE_PID_AND_EXECUTE = ("/bin/sh", "-c", 'echo $$ >&0 && exec "$@"', "sh")
 """The child writes its own pid, so killing the launcher cannot leave a process without one."""
@@ -110,9 +112,14 @@ class LocalProcess:
 
 
 def _is_exiting(handle: psutil.Process) -> bool:
-    """A killed process keeps its lock and its listening socket until it has been scheduled and freed its memory."""
+    """A killed process keeps its lock and its listening socket until it has been scheduled and freed its memory.
+
+    An empty command line is no evidence of an exit, because it is also empty during `execve`.
+    """
+    directory = Path(f"/proc/{handle.pid}")
     try:
-        pending_masks = re.findall(rb"^ShdPnd:\s*(\w+)", Path(f"/proc/{handle.pid}/status").read_bytes(), re.MULTILINE)
+        pending_signals = re.findall(rb"^ShdPnd:\s*(\w+)", (directory / "status").read_bytes(), re.MULTILINE)
+        flags = int((directory / "stat").read_bytes().rpartition(b")")[2].split()[6])
     except OSError:  # The process is gone, or the system is not Linux.
-        pending_masks = []
-    return any(int(mask, 16) & 1 << (signal.SIGKILL - 1) for mask in pending_masks) or not handle.cmdline()
+        return False
+    return bool(flags & _PF_EXITING) or any(int(each, 16) & 1 << (signal.SIGKILL - 1) for each in pending_signals)
