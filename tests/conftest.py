@@ -29,6 +29,7 @@ LONG_TEST_PREFIXES = (
     "tests/simulation/test_schedules.py::test_planted_bug_is_detected",
     "tests/simulation/test_schedules.py::test_schedules_with_stored_masks",
     "tests/simulation/test_schedules.py::test_trace_depends_only_on_seed",
+    "tests/sites/test_real_networks.py",
     "tests/starts/test_corruption.py::test_no_worker_stores_a_wrong_output[PerturbTask",
     "tests/starts/test_corruption.py::test_no_worker_stores_a_wrong_output[ReseedTask",
     "tests/starts/test_programs.py::test_any_job",

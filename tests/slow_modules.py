@@ -10,7 +10,7 @@ TESTS_DIRECTORY = Path(__file__).parent
 FAST_MODULES_OF_SLOW_DIRECTORIES = {
     "balance": (),
     "cli": ("empty_paths", "local_inputs", "readme", "reference_holders", "version"),
-    "cluster": ("certificates", "directory", "inventory", "launcher", "readiness"),
+    "cluster": ("certificates", "directory", "inventory", "launcher", "readiness", "sites"),
     "coordinator": ("cluster_status", "delayed_requests", "record_limits", "snapshot", "upload_limits", "view"),
     "corruption": ("decoded_factors", "large_leader", "messages", "small_groups", "stored_inputs"),
     "experiments": (),
@@ -20,6 +20,7 @@ FAST_MODULES_OF_SLOW_DIRECTORIES = {
     "metadata": ("contract", "sqlite"),
     "privacy": ("center_leaks", "degree_check", "documented_conditions", "release", "seeds", "two_jobs"),
     "simulation": ("concealed_rollbacks", "invariants", "leases", "regressions", "unconfirmed_reads"),
+    "sites": (),
     "starts": ("memory", "reference"),
     "unattended": ("creation", "input_checks"),
     "upgrade": ("missing_fields",),

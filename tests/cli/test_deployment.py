@@ -16,7 +16,7 @@ import psutil
 from coded_kmeans.api.config import load_config
 from coded_kmeans.cluster.etcd import MemberConfig
 from coded_kmeans.cluster.launcher import LocalCluster
-from coded_kmeans.net.tls import parse_address
+from coded_kmeans.net.addresses import parse_address
 from tests.cli.support import wait_until
 
 DATA = ("--seed", 3, "--rows", 900, "--holders", 3, "--features", 2, "--clusters", 3)

@@ -12,7 +12,7 @@ from coded_kmeans.cluster.directory import initialize_bundles, initialize_cluste
 from coded_kmeans.cluster.inventory import Host, Inventory
 from coded_kmeans.errors import InvalidInputError, UnavailableError
 from coded_kmeans.evaluation.network import measure_network
-from coded_kmeans.net.tls import parse_address
+from coded_kmeans.net.addresses import parse_address
 
 GROUP_OPTIONS = {"privacy_threshold": 1, "fault_threshold": 1, "group_size": 4, "holders": ["north"]}
 

@@ -13,7 +13,7 @@ from coded_kmeans.api.messages import Encoding
 from coded_kmeans.api.objects import compute_token
 from coded_kmeans.api.upload_requests import BeginUpload
 from coded_kmeans.api.worker_requests import ReadCenters
-from coded_kmeans.net.tls import parse_address
+from coded_kmeans.net.addresses import parse_address
 from tests.client.support import JOB_ID, create_rows
 from tests.coordinator.support import start_cluster
 

@@ -33,7 +33,13 @@ def write_etcd_stub(directory, version, go_version):
 @pytest.mark.parametrize("release", SUPPORTED_RELEASES)
 def test_release_with_tls13_is_accepted(tmp_path, monkeypatch, release):
     monkeypatch.setattr(sys, "executable", str(tmp_path / "python"))
-    assert write_etcd_stub(tmp_path, *release) == Path(etcd.find_etcd())
+    assert write_etcd_stub(tmp_path, *release) == Path(etcd.find_etcd()[0])
+    initialize_cluster(
+        tmp_path / "c", worker_count=3, privacy_threshold=1, fault_threshold=0, holders=["a"], metadata="etcd"
+    )
+    command = etcd.build_member_command(load_config(tmp_path / "c/metadata/0/config.toml", etcd.MemberConfig))
+    prefix = "--" if release[0] == "3.6.0" else "--experimental-"
+    assert f"{prefix}peer-skip-client-san-verification=true" in command
 
 
 @pytest.mark.parametrize("release", UNSUPPORTED_RELEASES)

@@ -25,6 +25,7 @@ def test_peer_timeout_covers_the_lookup_of_its_name(tmp_path, monkeypatch):
         certificate=directory / "coordinators/0/etcd.crt",
         private_key=directory / "coordinators/0/etcd.key",
         peer_addresses=["down.test:2380"],
+        routes={},
     )
     monkeypatch.setattr(socket, "getaddrinfo", fail_lookup)
     started_at = time.monotonic()

@@ -15,10 +15,11 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from coded_kmeans.net import connection
+from coded_kmeans.net.addresses import parse_address
 from coded_kmeans.net.framing import FRAME_PREFIX, encode_frame
 from coded_kmeans.net.handshake import PREAMBLE, PREAMBLE_MAGIC, PROTOCOL_VERSION
 from coded_kmeans.net.interface import MAXIMUM_HEADER_BYTES
-from coded_kmeans.net.tls import create_ssl_context, parse_address
+from coded_kmeans.net.tls import create_ssl_context
 
 PAYLOAD_LIMIT = 5000
 EXIT_UNDER_LOAD = """

@@ -10,9 +10,10 @@ import pytest
 
 from coded_kmeans.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from coded_kmeans.net import tls
+from coded_kmeans.net.addresses import parse_address
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.proxy import Proxy, select_proxy
-from coded_kmeans.net.tls import TlsNetwork, parse_address
+from coded_kmeans.net.tls import TlsNetwork
 
 WORKER, WORKER_ADDRESS = Identity("worker", "0"), "worker.test:7403"
 ESTABLISHED = b"HTTP/1.0 200 Connection established\r\nProxy-Agent: test\r\n\r\n"

@@ -6,8 +6,10 @@ from unittest import mock
 import pytest
 
 from coded_kmeans.api.cluster_requests import ClusterStatus
+from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.records import encode_record
 from coded_kmeans.api.requests import ReplaceWorker
+from coded_kmeans.api.sites import Site, SiteHost
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Generation
 from coded_kmeans.errors import CodedKMeansError, RefusedError, UnavailableError
@@ -230,4 +232,16 @@ def test_spare_without_free_space_is_the_last_choice():
     with start_recovery_cluster(spare_count=2) as cluster:
         cluster.disks[6].get_free_bytes = lambda: 4096  # Its records fit in the reserve, so no write fails.
         cluster.advance_time(6)
+        assert cluster.call("admin", "replace_worker", 0).spare_workers == (6,)
+
+
+def test_spare_of_the_site_with_the_fewest_other_members_is_the_first_choice(monkeypatch):
+    host_indexes = {"a": (0, 1, 7), "b": (2, 3, 6), "c": (4, 5)}
+    sites = {
+        f"worker-{index}:1": Site(name=name, hosts=tuple(SiteHost(f"worker-{each}") for each in indexes))
+        for name, indexes in host_indexes.items()
+        for index in indexes
+    }
+    monkeypatch.setattr(ClusterConfig, "find_site", lambda _, address: sites[address])
+    with start_recovery_cluster(spare_count=2) as cluster:
         assert cluster.call("admin", "replace_worker", 0).spare_workers == (6,)

@@ -10,9 +10,10 @@ from typing import Annotated, Any, Literal, TypeVar
 import msgspec
 
 from coded_kmeans.api.holder_minimums import HolderCount, HolderMinimums, ReleaseSize
+from coded_kmeans.api.sites import Site
 from coded_kmeans.coding.group import GroupParameters, choose_groups
 from coded_kmeans.errors import InvalidInputError
-from coded_kmeans.net.tls import parse_address
+from coded_kmeans.net.addresses import create_local_route, parse_address
 
 DEFAULT_MEMORY_BUDGET_BYTES = 5 * 2**30
 NEGLIGIBLE_MEMORY_BYTES = 16 * 2**20
@@ -52,6 +53,8 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
     """Stores masks in a third of the space, for 14% more traffic after the cutoff and 7% more before it. Off because
     the default form is faster wherever it fits. Turn it on if `plan` predicts a shorter job (journal/stored-masks.md).
     """
+    sites: tuple[Site, ...] = ()
+    """Empty for a single machine, and for a cluster that a release before 0.5.0 created. No share depends on them."""
 
     @property
     def group(self) -> GroupParameters:
@@ -74,6 +77,17 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
                 f"the job has surplus_count {surplus_count}, but the cluster file allows 0 to {group.surplus_count}"
             )
         return replace(group, surplus_count=surplus_count)
+
+    def find_site(self, address: str) -> Site | None:
+        host = parse_address(address)[0]
+        return next((site for site in self.sites if any(each.address == host for each in site.hosts)), None)
+
+    def create_routes(self, addresses: Sequence[str], index: int, listen_address: str) -> dict[str, str]:
+        """Return the routes of the process at `addresses[index]` to its own host and to the others of its site."""
+        if not 0 <= index < len(addresses):
+            raise InvalidInputError(f"the process has index {index}, but the cluster file lists only {len(addresses)}")
+        site = self.find_site(own_address := addresses[index])
+        return (site.private_routes if site else {}) | create_local_route(own_address, listen_address)
 
     def create_mask_budget(self, worker_index: int) -> Callable[[int], int]:
         """Return a worker's budget for masks as a function of its free disk. Workers of one host share the default."""
@@ -100,6 +114,9 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
             parse_address(address)
             if count > 1:
                 raise InvalidInputError(f"address {address!r} belongs to {count} processes")
+        for host, count in Counter(host.address for site in self.sites for host in site.hosts).items():
+            if count > 1:
+                raise InvalidInputError(f"host {host!r} is listed {count} times in sites")
         if len(self.worker_operators) not in (0, worker_count):
             raise InvalidInputError(
                 f"worker_operators must have 0 or {worker_count} entries, got {len(self.worker_operators)}"
@@ -143,6 +160,16 @@ class Profile(Credentials, frozen=True, kw_only=True):
 
     minimum_holder_count: HolderCount | None = None
     minimum_release_size: ReleaseSize | None = None
+    site: str | None = None
+    """The site in whose network the client runs. It then connects to that site's private addresses."""
+
+    def create_routes(self, cluster: ClusterConfig) -> dict[str, str]:
+        if self.site is None:
+            return {}
+        routes = {normalize_operator(site.name): site.private_routes for site in cluster.sites}
+        if normalize_operator(self.site) not in routes:
+            raise InvalidInputError(f"site {self.site!r} of the profile is not in {self.cluster}: it has {[*routes]}")
+        return routes[normalize_operator(self.site)]
 
     @property
     def minimums(self) -> HolderMinimums:
@@ -159,6 +186,9 @@ class ServiceConfig(Credentials, frozen=True, kw_only=True):
 class WorkerConfig(ServiceConfig, frozen=True, kw_only=True):
     data_directory: Path
 
+    def create_routes(self, cluster: ClusterConfig) -> dict[str, str]:
+        return cluster.create_routes(cluster.worker_addresses, self.index, self.listen_address)
+
 
 class CoordinatorConfig(ServiceConfig, frozen=True, kw_only=True):
     data_directory: Path
@@ -171,6 +201,9 @@ class CoordinatorConfig(ServiceConfig, frozen=True, kw_only=True):
     etcd_private_key: Path | None = None
     retention_seconds: int | None = None
     """Finished jobs are deleted this long after they ended. None keeps them."""
+
+    def create_routes(self, cluster: ClusterConfig) -> dict[str, str]:
+        return cluster.create_routes(cluster.coordinator_addresses, self.index, self.listen_address)
 
 
 ConfigType = TypeVar("ConfigType", bound=Config)

@@ -104,7 +104,6 @@ class JobOptions:
 @dataclass(kw_only=True)
 class GroupOptions:
     privacy_threshold: PrivacyThreshold
-    fault_threshold: FaultThreshold
     group_size: Annotated[
         int | None,
         typer.Option(
@@ -144,6 +143,7 @@ class GroupOptions:
 
 @dataclass(kw_only=True)
 class ClusterOptions(GroupOptions):
+    fault_threshold: FaultThreshold
     worker_count: WorkerCount
 
     def create_local_options(self) -> "LocalClusterOptions":

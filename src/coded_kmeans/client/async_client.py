@@ -109,7 +109,8 @@ class AsyncClient:
         """Return a client that connects over TLS with the credentials of the `profile` file, and uses HTTPS_PROXY."""
         credentials = load_config(Path(profile), Profile)
         cluster = load_config(credentials.cluster, ClusterConfig)
-        network = TlsNetwork(credentials.ca_certificate, credentials.certificate, credentials.private_key, select_proxy)
+        paths = credentials.ca_certificate, credentials.certificate, credentials.private_key
+        network = TlsNetwork(*paths, select_proxy, routes=credentials.create_routes(cluster))
         _raise_open_file_limit(len(cluster.worker_addresses) + len(cluster.coordinator_addresses))
         key_path = credentials.private_key
         client = cls(

@@ -5,6 +5,7 @@ import socket
 from itertools import islice
 
 from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.net.addresses import get_local_host
 
 _PORTS = range(10_000, 32_768)
 """Below the default ephemeral port ranges of Linux and macOS."""
@@ -36,14 +37,13 @@ def get_port(address: str) -> int:
 
 
 def list_certificate_hosts(address: str) -> tuple[str, ...]:
-    """An etcd member checks a peer's certificate against the connection's source address: 127.0.0.1 on loopback."""
+    """With 127.0.0.1, programs on the host itself can verify the certificate on the loopback interface."""
     return tuple(sorted({get_host(address), "127.0.0.1"}))
 
 
 def is_listening(address: str) -> bool:
-    host = get_host(address)
     try:
-        socket.create_connection(("127.0.0.1" if host == "0.0.0.0" else host, get_port(address)), timeout=1).close()
+        socket.create_connection((get_local_host(address), get_port(address)), timeout=1).close()
     except OSError:
         return False
     return True

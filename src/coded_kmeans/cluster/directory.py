@@ -16,6 +16,7 @@ from coded_kmeans.api.config import (
 )
 from coded_kmeans.api.job_references import IDENTIFIER_PATTERN, IDENTIFIER_RULE
 from coded_kmeans.cluster.addresses import allocate_addresses
+from coded_kmeans.cluster.assignment import assign_workers
 from coded_kmeans.cluster.directory_writer import (
     Endpoint,
     Layout,
@@ -28,16 +29,15 @@ from coded_kmeans.cluster.directory_writer import (
 from coded_kmeans.cluster.inventory import (
     COORDINATOR_PORT_OFFSET,
     ETCD_CLIENT_PORT_OFFSET,
+    ETCD_MEMBER_COUNT,
     ETCD_PEER_PORT_OFFSET,
     Host,
     Inventory,
-    assign_worker_indexes,
 )
 from coded_kmeans.coding.group import POINT_COUNT, SURPLUS_COUNT, GroupParameters, choose_groups
 from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.net.addresses import format_address
 from coded_kmeans.net.interface import Identity, Role
-
-ETCD_MEMBER_COUNT = 3
 
 _RESERVED_ROLES: dict[str, Role] = {"admin": "admin", "monitor": "monitor"}
 _WORKER_MEMORY_FRACTION = 0.6
@@ -88,17 +88,14 @@ def initialize_bundles(
     inventory: Inventory,
     *,
     privacy_threshold: int,
-    fault_threshold: int,
+    fault_threshold: int | None,
     holders: Sequence[str],
     group_size: int | None = None,
     has_keys: bool = True,
     **storage: Unpack[StorageOptions],
 ) -> ClusterConfig:
     """Write the profiles, and one bundle for each host of `inventory`, into the new or empty `directory`."""
-    hosts = inventory.hosts
-    worker_count = sum(host.workers for host in hosts)
-    group, group_count = choose_groups(worker_count, privacy_threshold, fault_threshold, group_size)
-    workers = assign_worker_indexes(hosts, group, group_count)
+    assignment = assign_workers(inventory, privacy_threshold, fault_threshold, group_size)
     _check_holders(holders)
 
     def create_endpoint(host: Host, port_offset: int) -> Endpoint:
@@ -107,22 +104,23 @@ def initialize_bundles(
         bundle = directory / "hosts" / host.address
         monitoring_address = None
         if host.monitoring_port and port_offset >= COORDINATOR_PORT_OFFSET:
-            monitoring_address = f"{host.listen_address}:{host.monitoring_port + port_offset - COORDINATOR_PORT_OFFSET}"
-        return Endpoint(
-            bundle, f"{host.address}:{port}", f"{host.listen_address}:{port}", data_root, monitoring_address
-        )
+            monitoring_port = host.monitoring_port + port_offset - COORDINATOR_PORT_OFFSET
+            monitoring_address = format_address(host.listen_host, monitoring_port)
+        address, listen_address = format_address(host.address, port), format_address(host.listen_host, port)
+        return Endpoint(bundle, address, listen_address, data_root, monitoring_address)
 
     layout = Layout(
-        workers=[create_endpoint(host, port_offset) for host, port_offset in workers],
-        coordinators=[create_endpoint(host, COORDINATOR_PORT_OFFSET) for host in hosts if host.coordinator],
-        members=[create_endpoint(host, ETCD_CLIENT_PORT_OFFSET) for host in hosts if host.etcd],
-        peer_addresses=get_addresses([create_endpoint(host, ETCD_PEER_PORT_OFFSET) for host in hosts if host.etcd]),
+        workers=[create_endpoint(host, port_offset) for host, port_offset in assignment.workers],
+        coordinators=[create_endpoint(host, COORDINATOR_PORT_OFFSET) for host in inventory.coordinator_hosts],
+        members=[create_endpoint(host, ETCD_CLIENT_PORT_OFFSET) for host in inventory.etcd_hosts],
+        peer_addresses=get_addresses([create_endpoint(host, ETCD_PEER_PORT_OFFSET) for host in inventory.etcd_hosts]),
         public_directory=Path("cluster"),
-        default_memory_budget_bytes=DEFAULT_MEMORY_BUDGET_BYTES // max(host.workers for host in hosts),
-        worker_operators=tuple(host.operator_name for host, _ in workers),
+        default_memory_budget_bytes=DEFAULT_MEMORY_BUDGET_BYTES // max(host.workers for host in inventory.hosts),
+        worker_operators=tuple(host.operator_name for host, _ in assignment.workers),
+        sites=inventory.list_sites(),
         has_keys=has_keys,
     )
-    return write_cluster(directory, layout, group, group_count, holders, storage)
+    return write_cluster(directory, layout, assignment.group, len(assignment.groups), holders, storage)
 
 
 def add_holder_profile(directory: Path, name: str) -> Path:

@@ -27,6 +27,7 @@ from coded_kmeans.api.config import (
     WorkerConfig,
 )
 from coded_kmeans.api.configuration import Configuration
+from coded_kmeans.api.sites import Site
 from coded_kmeans.cluster.addresses import list_certificate_hosts
 from coded_kmeans.cluster.certificates import CertificateAuthority
 from coded_kmeans.cluster.etcd import MemberConfig
@@ -68,6 +69,7 @@ class Layout:
     """Holds the cluster.toml and ca.crt of the profiles. Relative to the profile directory."""
     default_memory_budget_bytes: int
     worker_operators: tuple[str, ...] = ()
+    sites: tuple[Site, ...] = ()
     has_keys: bool = True
     """If false, only the administrator and the monitor get a key, and the others use signing requests."""
 
@@ -94,6 +96,7 @@ def write_cluster(
         worker_addresses=get_addresses(layout.workers),
         coordinator_addresses=get_addresses(layout.coordinators),
         worker_operators=layout.worker_operators,
+        sites=layout.sites,
         **settings,
     )
 

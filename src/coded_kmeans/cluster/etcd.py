@@ -5,6 +5,7 @@ import json
 import os
 import re
 import shutil
+import socket
 import subprocess
 import sys
 from collections.abc import Collection
@@ -18,6 +19,14 @@ from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.metadata.factory import create_etcd_ssl_context
 from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES, SUPPORTED_ETCD_RELEASES
 from coded_kmeans.metadata.keys import MAXIMUM_OPERATION_COUNT
+from coded_kmeans.net.addresses import (
+    DUAL_STACK_WILDCARD,
+    IPV4_WILDCARD,
+    create_local_route,
+    format_address,
+    parse_address,
+    route_address,
+)
 
 REQUEST_TIMEOUT_SECONDS = 10.0
 CONNECT_TIMEOUT_SECONDS = 2.0
@@ -34,6 +43,11 @@ class MemberConfig(Credentials, frozen=True, kw_only=True):
     @property
     def peer_url(self) -> str:
         return f"https://{self.peer_addresses[self.index]}"
+
+    @property
+    def routes(self) -> dict[str, str]:
+        """Only to its own host: etcd itself connects to the public addresses of the other members."""
+        return create_local_route(self.endpoints[self.index], self.listen_address)
 
     @property
     def quorum(self) -> int:
@@ -55,8 +69,8 @@ class MemberConfig(Credentials, frozen=True, kw_only=True):
         shutil.rmtree(discarded_path, ignore_errors=True)
 
 
-def find_etcd() -> str:
-    """Return the path of the etcd server. Raise CodedKMeansError if there is none, or if its release is unsupported."""
+def find_etcd() -> tuple[str, tuple[int, ...]]:
+    """Return the etcd server's path and version. Raise CodedKMeansError if there is none, or if it is unsupported."""
     search_path = os.pathsep.join([str(Path(sys.executable).parent), *os.get_exec_path()])
     executable = shutil.which("etcd", path=search_path)
     if executable is None:
@@ -72,7 +86,7 @@ def find_etcd() -> str:
             f"{executable} is etcd {match[1]} built with Go {match[2]}, which is too old or lacks TLS 1.3; "
             f"install {SUPPORTED_ETCD_RELEASES}"
         )
-    return executable
+    return executable, version
 
 
 def parse_cluster_token(member_name: str) -> str:
@@ -91,12 +105,15 @@ def build_member_command(
     suffix = f"-{cluster_token}" if cluster_token else ""
     names = {f"https://{address}": f"{index}{suffix}" for index, address in enumerate(member.peer_addresses)}
     initial_peer_urls = names if cluster_token else joined_peer_urls or [member.peer_url]
+    # Go listens on both IP versions for either wildcard, and accepts this one also on a host without IPv6.
+    listen_host = IPV4_WILDCARD if (host := get_host(member.listen_address)) == DUAL_STACK_WILDCARD else host
+    executable, version = find_etcd()
     options = {
         "name": names[member.peer_url],
         "data-dir": member.data_directory,
-        "listen-client-urls": f"https://{member.listen_address}",
+        "listen-client-urls": f"https://{format_address(listen_host, get_port(member.listen_address))}",
         "advertise-client-urls": f"https://{member.endpoints[member.index]}",
-        "listen-peer-urls": f"https://{get_host(member.listen_address)}:{get_port(member.peer_url)}",
+        "listen-peer-urls": f"https://{format_address(listen_host, get_port(member.peer_url))}",
         "initial-advertise-peer-urls": member.peer_url,
         "initial-cluster": ",".join(f"{names.get(url, url)}={url}" for url in initial_peer_urls),
         "initial-cluster-state": "new" if cluster_token else "existing",
@@ -105,6 +122,8 @@ def build_member_command(
         "strict-reconfig-check": "false",
         "snapshot-count": 10_000,  # Bounds the log that a joining member replays.
         "pre-vote": "true",
+        # The check compares a peer's certificate with its source address, which NAT changes. The CA is still checked.
+        "experimental-" * (version < (3, 6)) + "peer-skip-client-san-verification": "true",
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "5m",
         "quota-backend-bytes": 8 * 2**30,
@@ -119,7 +138,7 @@ def build_member_command(
         options[f"{prefix}trusted-ca-file"] = member.ca_certificate
         options[f"{prefix}cert-file"] = member.certificate
         options[f"{prefix}key-file"] = member.private_key
-    return [find_etcd(), *(f"--{name}={value}" for name, value in options.items())]
+    return [executable, *(f"--{name}={value}" for name, value in options.items())]
 
 
 def send_request(
@@ -127,11 +146,14 @@ def send_request(
 ) -> tuple[http.client.HTTPResponse, str]:
     """POST `body`, or GET if it is None, with the credentials of `member`. Return the response and its body."""
     context = create_etcd_ssl_context(member.ca_certificate, member.certificate, member.private_key)
+    socket_address = parse_address(route_address(address, member.routes))
     try:
-        with closing(
-            http.client.HTTPSConnection(address, timeout=CONNECT_TIMEOUT_SECONDS, context=context)
-        ) as connection:
-            connection.connect()
+        with (
+            socket.create_connection(socket_address, CONNECT_TIMEOUT_SECONDS) as tcp_socket,
+            closing(http.client.HTTPSConnection(address, context=context)) as connection,
+        ):
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection.sock = context.wrap_socket(tcp_socket, server_hostname=get_host(address))
             connection.sock.settimeout(timeout_seconds)
             # With this header, a member without a leader fails at once.
             connection.request("GET" if body is None else "POST", path, body, {"Grpc-Metadata-hasleader": "true"})

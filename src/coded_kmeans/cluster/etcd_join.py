@@ -8,7 +8,6 @@ import argparse
 import json
 import os
 import secrets
-import socket
 import socketserver
 import ssl
 import sys
@@ -36,6 +35,7 @@ from coded_kmeans.cluster.etcd_peers import (
     wait_for_serving_quorum,
 )
 from coded_kmeans.errors import UnavailableError
+from coded_kmeans.net.addresses import create_server_socket
 
 MEMBERSHIP_TIMEOUT_SECONDS = 3.0
 """For a running peer to apply a change of the membership."""
@@ -111,9 +111,11 @@ def _serve_votes(member: MemberConfig, election: TokenElection) -> None:
             self.do_GET()
 
     class VoteServer(socketserver.ThreadingTCPServer):
-        address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        allow_reuse_address = daemon_threads = True
-        request_queue_size = socket.SOMAXCONN
+        daemon_threads = True
+
+        def __init__(self, port: int) -> None:
+            socketserver.BaseServer.__init__(self, (host, port), VoteHandler)
+            self.socket = create_server_socket(host, port)
 
         def finish_request(self, request: Any, client_address: Any) -> None:
             request.settimeout(REQUEST_TIMEOUT_SECONDS)
@@ -121,7 +123,7 @@ def _serve_votes(member: MemberConfig, election: TokenElection) -> None:
                 super().finish_request(connection, client_address)
 
     for address in (member.peer_url, member.listen_address):
-        threading.Thread(target=VoteServer((host, get_port(address)), VoteHandler).serve_forever, daemon=True).start()
+        threading.Thread(target=VoteServer(get_port(address)).serve_forever, daemon=True).start()
 
 
 def _wait_for_command(member: MemberConfig, has_abandoned_store: bool, should_archive: bool) -> list[str]:

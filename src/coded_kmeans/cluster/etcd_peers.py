@@ -135,13 +135,13 @@ async def _find_agreeing_endpoints(
             revisions[endpoint] = int(response["header"]["revision"])
 
     async def compute_digest(endpoint: str, revision: int) -> None:
-        store = EtcdStore([endpoint], context)
+        store = EtcdStore([endpoint], context, member.routes)
         with suppress(UnavailableError):
             digests[endpoint] = await store.compute_digest(revision)
         await store.close()
 
     await asyncio.gather(*map(apply_write, endpoints))
-    store = EtcdStore(list(revisions), context)
+    store = EtcdStore(list(revisions), context, member.routes)
     endpoints = [endpoint for endpoint, is_up in (await store.probe_members()).items() if is_up]
     await store.close()
     if not should_compare_contents:

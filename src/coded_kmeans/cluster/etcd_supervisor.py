@@ -30,6 +30,7 @@ from coded_kmeans.cluster.etcd_peers import (
 )
 from coded_kmeans.cluster.process import LocalProcess
 from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.net.addresses import route_address
 from coded_kmeans.storage.mounts import check_mount_point
 
 MEMBER_TIMEOUT_SECONDS = 10.0
@@ -151,7 +152,8 @@ class MemberSupervisor:
         if state.is_absent:
             if elapsed_seconds > START_TIMEOUT_SECONDS:
                 # A member that accepts connections is hung. Otherwise, only this host may be unable to reach it.
-                if member.join_count or not is_listening(member.config.peer_addresses[member.config.index]):
+                peer_address = route_address(member.config.peer_addresses[member.config.index], member.config.routes)
+                if member.join_count or not is_listening(peer_address):
                     raise _create_silence_error(member)
                 self._start_member(member, should_join=True)
         elif state.vote or (member.join_count and state.cluster_id == serving_state.cluster_id):

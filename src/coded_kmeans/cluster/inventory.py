@@ -1,46 +1,58 @@
-"""The inventory of a cluster on separate hosts, and the assignment of worker indexes to them."""
+"""The inventory of a cluster on separate hosts."""
 
 import ipaddress
+import math
 import re
-from collections import Counter
-from collections.abc import Sequence
+from collections import Counter, defaultdict
 from pathlib import PurePosixPath
 from typing import Annotated
 
 import msgspec
 
 from coded_kmeans.api.config import Config, normalize_operator
-from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.api.sites import Site, SiteHost, SiteProperties
+from coded_kmeans.net.addresses import DUAL_STACK_WILDCARD, IPV4_WILDCARD
 
+ETCD_MEMBER_COUNT = 3
 DEFAULT_BASE_PORT = 7400
 ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET, COORDINATOR_PORT_OFFSET, WORKER_PORT_OFFSET = range(4)
 
 _HOST_PATTERN = re.compile(r"[A-Za-z0-9]([A-Za-z0-9.-]{0,251}[A-Za-z0-9])?")
 
 
+def _find_ip_version(host: str) -> int | None:
+    """Return None for a name, and for an address with a zone, which is valid only on one link."""
+    try:
+        return None if "%" in host else ipaddress.ip_address(host).version
+    except ValueError:
+        return None
+
+
 class Host(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     address: str
-    """The DNS name or IPv4 address at which other hosts and clients reach this host."""
+    """The DNS name or IP address at which other hosts and clients reach this host."""
+    private_address: str | None = None
+    """Replaces `address` for the other hosts of the site."""
+    site: str = ""
+    """Default: the operator."""
     operator: str = ""
     """The organization that controls this host. A host with workers needs one, unless it is the only host."""
     workers: Annotated[int, msgspec.Meta(ge=0)] = 1
     coordinator: bool = False
     etcd: bool = False
     base_port: Annotated[int, msgspec.Meta(ge=1)] = DEFAULT_BASE_PORT
-    listen_address: str = "0.0.0.0"
+    listen_address: str | None = None
     data_directory: str | None = None
     monitoring_port: Annotated[int, msgspec.Meta(ge=1)] | None = None
     """The coordinator's. Those of the workers follow it."""
 
     def __post_init__(self) -> None:
         """msgspec reports a ValueError with the host's index in the inventory."""
-        if not _HOST_PATTERN.fullmatch(self.address):
-            raise ValueError(f"address must be a DNS name or an IPv4 address without a port, got {self.address!r}")
-        try:
-            ipaddress.IPv4Address(self.listen_address)
-        except ValueError:
-            raise ValueError(f"listen_address must be an IPv4 address, got {self.listen_address!r}") from None
+        for key, host in (("address", self.address), ("private_address", self.private_address)):
+            if host is not None and not (_HOST_PATTERN.fullmatch(host) or _find_ip_version(host)):
+                raise ValueError(f"{key} must be a DNS name or an IP address without a port, got {host!r}")
+        if not _find_ip_version(self.listen_host):
+            raise ValueError(f"listen_address must be an IPv4 or IPv6 address, got {self.listen_address!r}")
         if self.data_directory is not None and not PurePosixPath(self.data_directory).is_absolute():
             raise ValueError(f"data_directory must be an absolute path, got {self.data_directory!r}")
         if self.base_port + WORKER_PORT_OFFSET + self.workers > 2**16:
@@ -62,9 +74,22 @@ class Host(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     def operator_name(self) -> str:
         return normalize_operator(self.operator) or self.address
 
+    @property
+    def site_name(self) -> str:
+        return normalize_operator(self.site) or self.operator_name
+
+    @property
+    def listen_host(self) -> str:
+        """A name may resolve to either IP version."""
+        if self.listen_address is not None:
+            return self.listen_address
+        versions = {_find_ip_version(host) for host in (self.address, self.private_address) if host}
+        return IPV4_WILDCARD if versions == {4} else DUAL_STACK_WILDCARD
+
 
 class Inventory(Config, frozen=True, kw_only=True):
     hosts: tuple[Host, ...]
+    sites: tuple[SiteProperties, ...] = ()
 
     def __post_init__(self) -> None:
         for address, count in Counter(host.address.lower() for host in self.hosts).items():
@@ -77,38 +102,68 @@ class Inventory(Config, frozen=True, kw_only=True):
                 f"{unnamed_addresses[0]}: name the organization that controls each, so that none gets more workers "
                 "of a group than the privacy threshold"
             )
-        coordinator_count = sum(host.coordinator for host in self.hosts)
-        if coordinator_count == 0:
-            raise ValueError("at least one host must have coordinator = true")
-        if coordinator_count > 1 and not any(host.etcd for host in self.hosts):
+        self._check_sites()
+        if not (coordinator_count := len(self.coordinator_hosts)):
+            raise ValueError(
+                f"at least one host must have coordinator = true, unless there are {ETCD_MEMBER_COUNT} [[sites]] "
+                "and no host has etcd = true"
+            )
+        if coordinator_count > 1 and not self.etcd_hosts:
             raise ValueError(f"{coordinator_count} coordinators need hosts with etcd = true: SQLite serves one host")
 
+    def _check_sites(self) -> None:
+        private_addresses = Counter((host.site_name, host.private_address) for host in self.hosts)
+        for (name, address), count in private_addresses.items():
+            if address and count > 1:
+                raise ValueError(f"private_address {address} is listed {count} times in site {name!r}")
+        etcd_hosts = [host for host in self.etcd_hosts if host.private_address]
+        for name, count in Counter(host.site_name for host in etcd_hosts).items():
+            if count > 1:
+                raise ValueError(
+                    f"site {name!r} has {count} etcd members with a private_address, but etcd connects only to "
+                    "public addresses; move one to another site"
+                )
+        names = Counter(normalize_operator(site.name) for site in self.sites)
+        for name, count in names.items():
+            if count > 1:
+                raise ValueError(f"site {name!r} is listed {count} times")
+        for host in self.hosts:
+            if names and host.site_name not in names:
+                raise ValueError(
+                    f"site {host.site_name!r} of host {host.address} is not among the [[sites]] {[*names]}"
+                )
+        if unused_names := sorted(names.keys() - {host.site_name for host in self.hosts}):
+            raise ValueError(f"site {unused_names[0]!r} has no host")
 
-def assign_worker_indexes(hosts: Sequence[Host], group: GroupParameters, group_count: int) -> list[tuple[Host, int]]:
-    """Return the host and the port offset of each worker index. An operator's counts per group differ by at most 1.
+    @property
+    def coordinator_hosts(self) -> list[Host]:
+        return [host for host in self.hosts if host.coordinator] or self._choose_control_hosts()
 
-    The spares are taken from the operators with the most workers, and then from hosts with a coordinator or etcd.
-    """
-    ranked_workers = []
-    worker_counts: Counter[str] = Counter()
-    for host in sorted(hosts, key=lambda host: host.coordinator or host.etcd):
-        for local_index in range(host.workers):
-            worker_counts[host.operator_name] += 1
-            ranked_workers.append((worker_counts[host.operator_name], (host, WORKER_PORT_OFFSET + local_index)))
-    workers = [worker for _, worker in sorted(ranked_workers, key=lambda ranked_worker: ranked_worker[0])]
-    member_count = group.size * group_count
-    host_indexes = {host.address: index for index, host in enumerate(hosts)}
-    operator_indexes = {host.operator_name: index for index, host in enumerate(hosts)}
-    members = sorted(
-        workers[:member_count],
-        key=lambda worker: (operator_indexes[worker[0].operator_name], host_indexes[worker[0].address]),
-    )
-    groups = [members[group_index::group_count] for group_index in range(group_count)]
-    for group_index, group_members in enumerate(groups):
-        [(operator, count)] = Counter(host.operator_name for host, _ in group_members).most_common(1)
-        if count > group.privacy_threshold:
-            raise InvalidInputError(
-                f"operator {operator!r} would have {count} of the {group.size} workers of group {group_index}, more "
-                f"than the privacy threshold {group.privacy_threshold}; add operators or raise the privacy threshold"
-            )
-    return [worker for group_members in groups for worker in group_members] + workers[member_count:]
+    @property
+    def etcd_hosts(self) -> list[Host]:
+        return [host for host in self.hosts if host.etcd] or self._choose_control_hosts()
+
+    def _choose_control_hosts(self) -> list[Host]:
+        """If no host has either role, return the first host of the sites with the shortest round trips."""
+        if len(self.sites) < ETCD_MEMBER_COUNT or any(host.coordinator or host.etcd for host in self.hosts):
+            return []
+
+        def rank_site(site: Site) -> tuple[float, float]:
+            round_trip = math.inf if site.round_trip_milliseconds is None else site.round_trip_milliseconds
+            return round_trip, -(site.uplink_megabits_per_second or 0)
+
+        addresses = {site.hosts[0].address for site in sorted(self.list_sites(), key=rank_site)[:ETCD_MEMBER_COUNT]}
+        return [host for host in self.hosts if host.address in addresses]
+
+    def list_sites(self) -> tuple[Site, ...]:
+        """Return the site of every host, with or without a `[[sites]]` table."""
+        tables = {normalize_operator(site.name): site for site in self.sites}
+        hosts_by_site = defaultdict(list)
+        for host in self.hosts:
+            hosts_by_site[host.site_name].append(SiteHost(host.address, host.private_address))
+        sites = []
+        for name, hosts in hosts_by_site.items():
+            fields = msgspec.structs.asdict(tables.get(name) or SiteProperties(name=name))
+            fields.update(name=name, hosts=tuple(hosts))
+            sites.append(Site(**fields))
+        return tuple(sites)

@@ -6,7 +6,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, cast
 
-from coded_kmeans.api.config import CoordinatorConfig, load_config
+from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, load_config
 from coded_kmeans.coordinator.service import Coordinator
 from coded_kmeans.metadata.factory import open_store
 from coded_kmeans.metadata.interface import MetadataStore
@@ -38,7 +38,8 @@ async def open_configured_store(
             check_mount_point(config.data_directory, state_path, should_save_mount_point)
 
     credentials = config.etcd_ca_certificate, config.etcd_certificate, config.etcd_private_key
-    store = open_store(config.data_directory, config.etcd_endpoints, *credentials, check_volume)
+    routes = config.create_routes(load_config(config.cluster, ClusterConfig)) if config.etcd_endpoints else {}
+    store = open_store(config.data_directory, config.etcd_endpoints, *credentials, check_volume, routes)
     try:
         yield store
     finally:
@@ -56,7 +57,8 @@ def run_coordinator(config_path: Path) -> None:
     cluster, files = load_cluster(config_path, config)
     identity = Identity("coordinator", str(config.index))
     guard = ConfigurationGuard(identity, files.configuration, files.source, files.is_stored, files.write_missing_files)
-    network = TlsNetwork(config.ca_certificate, config.certificate, config.private_key, greeting_handler=guard)
+    paths = config.ca_certificate, config.certificate, config.private_key
+    network = TlsNetwork(*paths, greeting_handler=guard, routes=config.create_routes(cluster))
 
     async def serve() -> None:
         async with open_configured_store(config, config_path, should_save_mount_point=True) as store:

@@ -23,7 +23,7 @@ import psutil
 
 from coded_kmeans.api.config import ClusterConfig, WorkerConfig, load_config
 from coded_kmeans.errors import InvalidInputError, UnavailableError
-from coded_kmeans.net.tls import LISTEN_BACKLOG, parse_address
+from coded_kmeans.net.addresses import create_server_socket, parse_address
 
 GREETING = struct.Struct("<16sI")
 """A digest of the cluster id and the duration, and the sender's worker index."""
@@ -82,6 +82,7 @@ class _Participant:
             index: _offset_address(address, port_offset)
             for index, address in enumerate(cluster.worker_addresses[first_index:][: cluster.group_size], first_index)
         }
+        self._routes = config.create_routes(cluster)
         self._listen_address = _offset_address(config.listen_address, port_offset)
         self._digest = hashlib.sha256(f"{cluster.cluster_id}/{duration_seconds}".encode()).digest()[:16]
         self._sockets: dict[int, socket.socket] = {}
@@ -126,11 +127,15 @@ class _Participant:
                         is_complete.set()
 
         async def dial_peer(index: int) -> None:
+            host, port = self._addresses[index]
             while index not in self._sockets:
-                with socket.socket() as tcp_socket, contextlib.suppress(OSError):
-                    tcp_socket.setblocking(False)
-                    await loop.sock_connect(tcp_socket, self._addresses[index])
-                    await exchange_greetings(tcp_socket, [index])
+                with contextlib.suppress(OSError):
+                    entries = await loop.getaddrinfo(self._routes.get(host, host), port, type=socket.SOCK_STREAM)
+                    family, *_, address = min(entries, key=lambda entry: entry[0] != socket.AF_INET)
+                    with socket.socket(family) as tcp_socket:
+                        tcp_socket.setblocking(False)
+                        await loop.sock_connect(tcp_socket, address)
+                        await exchange_greetings(tcp_socket, [index])
                 await asyncio.sleep(REDIAL_DELAY_SECONDS)
 
         async def accept_peers(listener: socket.socket) -> None:
@@ -141,7 +146,7 @@ class _Participant:
                 )
 
         try:
-            listener = socket.create_server(self._listen_address, backlog=LISTEN_BACKLOG)
+            listener = create_server_socket(*self._listen_address)
         except OSError as error:
             raise UnavailableError(f"{error.strerror}; choose another port offset") from error
         with listener:

@@ -20,6 +20,7 @@ from coded_kmeans.errors import UnavailableError
 from coded_kmeans.metadata.etcd_majority import MemberResponse, Message, find_majority, list_missing_reads
 from coded_kmeans.metadata.interface import SUPPORTED_ETCD_RELEASES, Entry
 from coded_kmeans.metadata.keys import check_transaction, get_key_range
+from coded_kmeans.net.addresses import NO_ROUTES, Routes, parse_address, route_address
 
 REQUEST_TIMEOUT_SECONDS = 10.0
 SESSION_BYTES = 2**35
@@ -43,10 +44,10 @@ class _ResponseTooLargeError(Exception):
 class EtcdStore:
     """Implements MetadataStore. `endpoints` are the members' `host:port` client addresses."""
 
-    def __init__(self, endpoints: Sequence[str], ssl_context: ssl.SSLContext) -> None:
+    def __init__(self, endpoints: Sequence[str], ssl_context: ssl.SSLContext, routes: Routes = NO_ROUTES) -> None:
         self._endpoints = list(endpoints)
         """The members whose responses counted last are first."""
-        self._ssl_context = ssl_context
+        self._ssl_context, self._routes = ssl_context, routes
         self._cluster_id: str | None = None
         """That of the last response of a majority."""
         self._session: aiohttp.ClientSession | None = None
@@ -285,8 +286,9 @@ class EtcdStore:
     async def _send_request(self, endpoint: str, path: str, request: Message) -> Message:
         """Send `request` once. Return an empty response if it had no effect because its lease does not exist."""
         request_body = msgspec.json.encode(request)
+        url, host = f"https://{route_address(endpoint, self._routes)}/v3/{path}", parse_address(endpoint)[0]
         try:
-            async with self._get_session().post(f"https://{endpoint}/v3/{path}", data=request_body) as http_response:
+            async with self._get_session().post(url, data=request_body, server_hostname=host) as http_response:
                 response_body = await http_response.read()
             response: Message = msgspec.json.decode(response_body)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:

@@ -7,6 +7,7 @@ from pathlib import Path
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.metadata.interface import MetadataStore
 from coded_kmeans.metadata.sqlite import SqliteStore
+from coded_kmeans.net.addresses import NO_ROUTES, Routes
 
 
 def open_store(
@@ -16,6 +17,7 @@ def open_store(
     etcd_certificate: Path | None = None,
     etcd_private_key: Path | None = None,
     check_volume: Callable[[], None] = lambda: None,
+    routes: Routes = NO_ROUTES,
 ) -> MetadataStore:
     """Open etcd at `etcd_endpoints`, or `data_directory/metadata.sqlite` if there are none."""
     if not etcd_endpoints:
@@ -24,7 +26,8 @@ def open_store(
         raise InvalidInputError("etcd_endpoints requires etcd_ca_certificate, etcd_certificate and etcd_private_key")
     from coded_kmeans.metadata.etcd import EtcdStore
 
-    return EtcdStore(etcd_endpoints, create_etcd_ssl_context(etcd_ca_certificate, etcd_certificate, etcd_private_key))
+    context = create_etcd_ssl_context(etcd_ca_certificate, etcd_certificate, etcd_private_key)
+    return EtcdStore(etcd_endpoints, context, routes)
 
 
 def create_etcd_ssl_context(ca_certificate: Path, certificate: Path, private_key: Path) -> ssl.SSLContext:

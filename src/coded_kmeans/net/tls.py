@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, cast
 
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, UnavailableError
 from coded_kmeans.net._transport import Context
+from coded_kmeans.net.addresses import NO_ROUTES, Routes, create_server_socket, parse_address, route_address
 from coded_kmeans.net.connection import TlsConnection, send_hop
 from coded_kmeans.net.handshake import GreetingHandler, establish_connection
 from coded_kmeans.net.interface import Buffer, Connection, Identity, Listener
@@ -21,7 +22,6 @@ from coded_kmeans.net.resolver import resolve_host
 if TYPE_CHECKING:
     from coded_kmeans.net.proxy import Proxy
 
-LISTEN_BACKLOG = 4096
 CONNECT_TIMEOUT_SECONDS = 10.0
 """The limit for the TCP handshake, which the kernel completes even for a paused process, and for CONNECT."""
 ACCEPT_RETRY_SECONDS = 1.0
@@ -72,14 +72,6 @@ def _translate_load_error(ca_certificate: Path, certificate: Path, private_key: 
         ) from error
 
 
-def parse_address(address: str) -> tuple[str, int]:
-    """Split `host:port`. An IPv6 host is enclosed in brackets."""
-    host, _, port = address.rpartition(":")
-    if not host or not port.isdecimal() or len(port) > 5 or int(port) > 65535:
-        raise InvalidInputError(f"address {address!r} must have the form host:port, with a port of at most 65535")
-    return host.removeprefix("[").removesuffix("]"), int(port)
-
-
 class TlsNetwork:
     """Implements `Network`. Peers are authenticated by the subject of their certificate, not by host name.
 
@@ -93,8 +85,9 @@ class TlsNetwork:
         private_key: Path,
         select_proxy: Callable[[str, int], "Proxy | None"] = lambda _host, _port: None,
         greeting_handler: GreetingHandler | None = None,
+        routes: Routes = NO_ROUTES,
     ) -> None:
-        self._select_proxy, self._greeting_handler = select_proxy, greeting_handler
+        self._select_proxy, self._greeting_handler, self._routes = select_proxy, greeting_handler, routes
         try:
             with _translate_load_error(ca_certificate, certificate, private_key):
                 self._context = Context(os.fsencode(ca_certificate), os.fsencode(certificate), os.fsencode(private_key))
@@ -104,13 +97,14 @@ class TlsNetwork:
 
     async def listen(self, address: str, on_connection: Callable[[Connection], None]) -> Listener:
         try:
-            family, socket_address = (await _resolve_address(address))[0]
-            server_socket = socket.create_server(socket_address, family=family, backlog=LISTEN_BACKLOG)
+            _, (host, port, *_) = (await _resolve_address(address))[0]
+            server_socket = create_server_socket(host, port)
         except OSError as error:
             raise CodedKMeansError(f"cannot listen on {address}: {error}") from error
         return _TlsListener(server_socket, self._context, self.peer_certificates, self._greeting_handler, on_connection)
 
     async def connect(self, address: str, expected_peer: Identity) -> Connection:
+        address = route_address(address, self._routes)
         proxy = self._select_proxy(*parse_address(address))
         route = f"{address} through proxy {proxy.address}" if proxy else address
         try:

@@ -9,11 +9,10 @@ from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.planning import sizing
-from coded_kmeans.planning.timing import Attempts, Machine, Pauses, Resource, count_bytes
+from coded_kmeans.planning.timing import Attempts, Machine, Pauses, Resource, count_bytes, count_paused_workers
 from coded_kmeans.planning.workload import Workload
 
 BASE_MEMORY_BYTES = 90 * 2**20
-DEFAULT_PAUSED_FRACTION = 0.05
 
 
 @dataclass(frozen=True)
@@ -77,7 +76,7 @@ class _Totals(NamedTuple):
     masked_job: float
 
 
-class _Job:
+class JobAttempts:
     """The attempts of one group from the first preparation to the last commit."""
 
     def __init__(self, workload: Workload) -> None:
@@ -105,6 +104,12 @@ class _Job:
         update_seconds, factor = sum(map(machine.predict_lockstep_seconds, self.update)), pauses.predict_factor()
         return self.add_attempts(lambda attempts: factor * machine.predict_seconds(attempts), update_seconds)
 
+    def count_traffic(self, cluster: ClusterConfig) -> _Totals:
+        """Return the bytes that all workers send. Only one group runs the update."""
+        worker_count = cluster.group_count * cluster.group_size
+        update_bytes = cluster.group_size * sum(cost.sent_bytes for cost in self.update)
+        return self.add_attempts(lambda attempts: worker_count * count_bytes(attempts), update_bytes)
+
     def predict_memory_bytes(self, budget_bytes: int) -> int:
         """Return the peak of the passes and of the preparations. Attempts start while they fit, and one always does."""
         limit, byte_counts = sizing.compute_attempt_memory_limit(budget_bytes), []
@@ -114,10 +119,10 @@ class _Job:
         return BASE_MEMORY_BYTES + max(byte_counts)
 
 
-def _create_pauses(cluster: ClusterConfig, paused_count: int | None) -> Pauses:
+def create_pauses(cluster: ClusterConfig, paused_count: int | None) -> Pauses:
     maximum_count = cluster.group_count * cluster.fault_threshold
     if paused_count is None:
-        paused_count = min(math.ceil(DEFAULT_PAUSED_FRACTION * cluster.group_count * cluster.group_size), maximum_count)
+        paused_count = min(count_paused_workers(cluster.group_count * cluster.group_size), maximum_count)
     if paused_count > maximum_count:
         raise InvalidInputError(
             f"{cluster.group_count} groups with fault threshold {cluster.fault_threshold} tolerate at most "
@@ -166,12 +171,12 @@ def predict_job(
     """Raise InvalidInputError if the job would be refused. By default, each worker has its own operator."""
     cluster, layout, row_count = workload.cluster, workload.layout, sum(workload.holder_row_counts)
     check_job_limits(workload.parameters, cluster.group, row_count)
-    pauses = _create_pauses(cluster, paused_count)
+    pauses = create_pauses(cluster, paused_count)
     inter_operator_fraction = _compute_inter_operator_fraction(cluster, operator_count)
-    job, batch_count = _Job(workload), sum(workload.batches.values())
+    job, batch_count = JobAttempts(workload), sum(workload.batches.values())
     batch = max(job.passes[0], key=lambda cost: cost.sent_bytes)
 
-    seconds = job.predict_seconds(machine, _create_pauses(cluster, 0))
+    seconds = job.predict_seconds(machine, create_pauses(cluster, 0))
     paused, fast = (job.predict_seconds(each, pauses) for each in (machine, machine.replace_link()))
     upload_seconds, validation_seconds = _predict_upload_seconds(workload, machine)
     seeding_seconds, reseeding_seconds = (
@@ -181,8 +186,7 @@ def predict_job(
 
     worker_count = cluster.group_count * cluster.group_size
     row_pass_count = row_count * (workload.parameters.iteration_count + 1)
-    update_bytes = cluster.group_size * sum(cost.sent_bytes for cost in job.update)
-    traffic = job.add_attempts(lambda attempts: worker_count * count_bytes(attempts), update_bytes)
+    traffic = job.count_traffic(cluster)
     upload_bytes = sum(workload.holder_block_counts) * layout.get_format("rows").byte_count * cluster.group_size
     validation_bytes = worker_count * count_bytes(workload.predict_validation(workload.block_count))
     inter_operator_bytes, masked_inter_operator_bytes = (

@@ -21,14 +21,21 @@ IDLE_CPU_FRACTION = 0.45
 """The local work at both ends together, relative to a worker's CPU time for one attempt."""
 PAUSE_SLOWDOWN = 1.0
 """The relative extra time while S members of a group are paused. It is proportional to the square of their number."""
-TEN_GIGABIT_BYTES_PER_SECOND = 1.175e9
-"""TCP payload at an MTU of 1,500."""
+PAUSED_PERCENT = 5
+"""Of the workers, unless a prediction is given another number."""
+TCP_PAYLOAD_BYTES_PER_MEGABIT = 117_500
+"""At an MTU of 1,500."""
+TEN_GIGABIT_BYTES_PER_SECOND = 1e4 * TCP_PAYLOAD_BYTES_PER_MEGABIT
 TEN_GIGABIT_CORE_SECONDS_PER_BYTE = 1e-9
 """An assumption for the kernel's work with a network card and no tunnel."""
 
 Resource: TypeAlias = Literal["link", "cpu", "event_loop", "latency"]
 Attempts: TypeAlias = Mapping[Cost, int]
 """The number of attempts of each cost."""
+
+
+def count_paused_workers(worker_count: int) -> int:
+    return -(-worker_count * PAUSED_PERCENT // 100)
 
 
 def count_bytes(attempts: Attempts) -> int:
@@ -105,19 +112,29 @@ class Pauses:
     group: GroupParameters
     group_count: int
     paused_count: int
+    down_counts: tuple[int, ...] = ()
+    """The members of each group that stay down. The paused ones are among the others."""
 
-    def _iterate_counts(self) -> Iterator[tuple[int, float]]:
-        """Yield each number of paused members that one group can have, and its probability."""
-        size, other_count = self.group.size, self.group.size * (self.group_count - 1)
-        set_count = math.comb(size + other_count, self.paused_count)
-        for count in range(max(self.paused_count - other_count, 0), min(self.paused_count, size) + 1):
-            yield count, math.comb(size, count) * math.comb(other_count, self.paused_count - count) / set_count
+    def _iterate_counts(self, down_count: int) -> Iterator[tuple[int, float]]:
+        """Yield each number of absent members that a group with `down_count` can have, and its probability."""
+        size, running_count = self.group.size - down_count, self.group.size * self.group_count - sum(self.down_counts)
+        paused_count, other_count = min(self.paused_count, running_count), running_count - size
+        set_count = math.comb(running_count, paused_count)
+        for count in range(max(paused_count - other_count, 0), min(paused_count, size) + 1):
+            yield down_count + count, math.comb(size, count) * math.comb(other_count, paused_count - count) / set_count
 
     def predict_factor(self) -> float:
-        """Return the time of slices relative to that without pauses. With more than S paused, a group stalls."""
+        """Return the time of slices relative to that without pauses. With more than S absent, a group stalls.
+
+        It is infinite if any group always stalls. Otherwise the groups share the batches by their rates.
+        """
         fault_threshold = self.group.fault_threshold
-        return 1 / sum(
-            probability / (1 + PAUSE_SLOWDOWN * (count / max(fault_threshold, 1)) ** 2)
-            for count, probability in self._iterate_counts()
-            if count <= fault_threshold
-        )
+        rates = [
+            sum(
+                probability / (1 + PAUSE_SLOWDOWN * (count / max(fault_threshold, 1)) ** 2)
+                for count, probability in self._iterate_counts(down_count)
+                if count <= fault_threshold
+            )
+            for down_count in self.down_counts or (0,)
+        ]
+        return len(rates) / sum(rates) if all(rates) else math.inf

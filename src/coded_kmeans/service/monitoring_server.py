@@ -13,9 +13,10 @@ from prometheus_client.registry import Collector
 
 from coded_kmeans.api.config import CoordinatorConfig, ServiceConfig
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
+from coded_kmeans.net.addresses import create_server_socket, parse_address
 from coded_kmeans.net.handshake import PROTOCOL_VERSION
 from coded_kmeans.net.peer_certificates import PeerCertificate, PeerCertificates
-from coded_kmeans.net.tls import create_ssl_context, parse_address
+from coded_kmeans.net.tls import create_ssl_context
 from coded_kmeans.service.monitoring import MonitoredService, Sample
 
 REVOCATION_TIMEOUT_SECONDS = 5.0
@@ -101,7 +102,7 @@ async def serve_monitoring(
     context = create_ssl_context(config.ca_certificate, config.certificate, config.private_key, server_side=True)
     try:
         try:
-            await web.TCPSite(runner, *parse_address(address), ssl_context=context).start()
+            await web.SockSite(runner, create_server_socket(*parse_address(address)), ssl_context=context).start()
         except OSError as error:
             raise CodedKMeansError(f"cannot listen on monitoring_address {address}: {error}") from error
         yield

@@ -40,7 +40,8 @@ def run_worker(config_path: Path) -> None:
 
     identity = Identity("worker", str(config.index))
     guard = ConfigurationGuard(identity, files.configuration, files.source, files.is_stored, store_configuration)
-    network = TlsNetwork(config.ca_certificate, config.certificate, config.private_key, greeting_handler=guard)
+    paths = config.ca_certificate, config.certificate, config.private_key
+    network = TlsNetwork(*paths, greeting_handler=guard, routes=config.create_routes(cluster))
 
     def count_sharing_members() -> int:
         """A spare stores nothing until it replaces one of the initial members."""

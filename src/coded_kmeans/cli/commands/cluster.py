@@ -41,6 +41,12 @@ def create_cluster(
     directory: options.ClusterDirectory,
     group_options: GroupOptions,
     holders: Annotated[str, typer.Option(metavar="NAME,...", help="Comma-separated holder names.")],
+    fault_threshold: Annotated[
+        int | None,
+        typer.Option(
+            help="S: up to S workers per group may be down. Default with --inventory: the largest site plus 5%."
+        ),
+    ] = None,
     worker_count: Annotated[
         int | None, typer.Option("--workers", min=1, help="The number of worker processes on this machine.")
     ] = None,
@@ -62,13 +68,18 @@ def create_cluster(
 ) -> None:
     """Write a cluster's certificates, configuration files and client profiles."""
     from coded_kmeans.api.config import load_config
+    from coded_kmeans.cluster.assignment import assign_workers
     from coded_kmeans.cluster.directory import describe_missing_checks, initialize_bundles, initialize_cluster
     from coded_kmeans.cluster.inventory import Inventory
 
+    warnings = []
     if inventory_file is not None and not (worker_count or coordinator_count or metadata):
-        initialize = partial(
-            initialize_bundles, directory, load_config(inventory_file, Inventory), has_keys=not has_no_keys
+        inventory = load_config(inventory_file, Inventory)
+        assignment = assign_workers(
+            inventory, group_options.privacy_threshold, fault_threshold, group_options.group_size
         )
+        fault_threshold, warnings = assignment.group.fault_threshold, assignment.describe_site_risks()
+        initialize = partial(initialize_bundles, directory, inventory, has_keys=not has_no_keys)
     elif has_no_keys and inventory_file is None:
         raise InvalidInputError("--no-keys needs --inventory")
     elif inventory_file is None and worker_count:
@@ -83,9 +94,11 @@ def create_cluster(
         raise InvalidInputError(
             "pass either --workers, or --inventory without --workers, --coordinators and --metadata"
         )
+    if fault_threshold is None:
+        raise InvalidInputError("--workers needs --fault-threshold")
     config = initialize(
         privacy_threshold=group_options.privacy_threshold,
-        fault_threshold=group_options.fault_threshold,
+        fault_threshold=fault_threshold,
         holders=[holder.strip() for holder in holders.split(",")],
         group_size=group_options.group_size,
         worker_memory_budget_bytes=group_options.worker_memory_budget_bytes,
@@ -97,12 +110,13 @@ def create_cluster(
         [
             ("groups", config.group_count),
             ("workers per group", config.group_size),
+            ("fault threshold", config.fault_threshold),
             ("spare workers", len(config.worker_addresses) - config.group_count * config.group_size),
             ("coordinators", len(config.coordinator_addresses)),
             ("profiles", directory / "profiles"),
         ]
     )
-    if warning := describe_missing_checks(config):
+    for warning in filter(None, [describe_missing_checks(config), *warnings]):
         print(f"warning: {warning}", file=sys.stderr)
 
 

@@ -1,13 +1,36 @@
-"""`coded-kmeans cluster measure-network`."""
+"""`coded-kmeans cluster check` and `coded-kmeans cluster measure-network`."""
 
+from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from coded_kmeans.cli import options
 from coded_kmeans.cli.output.formatting import print_json, print_table
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
 app = typer.Typer()
+
+
+@app.command("check")
+def check_cluster(
+    directory: Annotated[Path | None, typer.Argument(metavar="[DIR]", help="A cluster directory or bundle.")] = None,
+    profile: Annotated[Path | None, typer.Option(help="Check all workers and clocks at a coordinator instead.")] = None,
+    as_json: options.AsJson = False,
+) -> None:
+    """Test this host's certificates, limits and links. Run it on every host while the cluster is up."""
+    from coded_kmeans.cli.output.findings import print_findings
+    from coded_kmeans.cluster.preflight import check_host, check_profile
+
+    if directory is not None and profile is None:
+        findings = check_host(directory)
+    elif directory is None and profile is not None:
+        findings = check_profile(profile)
+    else:
+        raise InvalidInputError("pass either DIR or --profile")
+    (print_json if as_json else print_findings)(findings)
+    if failed_count := sum(finding.problem is not None for finding in findings):
+        raise CodedKMeansError(f"{failed_count} of {len(findings)} checks failed")
 
 
 @app.command("measure-network")

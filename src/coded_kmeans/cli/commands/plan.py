@@ -2,6 +2,9 @@
 
 import dataclasses
 import math
+import sys
+from collections.abc import Sequence
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -17,6 +20,7 @@ from coded_kmeans.cli.output.formatting import format_value, print_json, print_t
 from coded_kmeans.errors import InvalidInputError
 
 if TYPE_CHECKING:
+    from coded_kmeans.planning.sites import SitePrediction
     from coded_kmeans.planning.timing import Machine
 
 MAXIMUM_HOLDER_COUNT = 4096
@@ -73,6 +77,7 @@ class MachineOptions:
 @app.command("plan")
 @expand_option_groups
 def plan_job(
+    context: typer.Context,
     shape: ShapeOptions,
     job_options: JobOptions,
     cluster_options: DefaultClusterOptions,
@@ -83,14 +88,23 @@ def plan_job(
     operator_count: Annotated[
         int | None, typer.Option("--operators", min=1, help="They run equal parts. Default: one per worker.")
     ] = None,
+    inventory_file: Annotated[
+        Path | None, typer.Option("--inventory", help="Take the workers and sites from this file, as `cluster init`.")
+    ] = None,
+    window_hours: Annotated[
+        float, typer.Option(min=1e-6, max=1e6, help="With --inventory: the time for which uplinks are sized.")
+    ] = 4.0,
     as_json: options.AsJson = False,
 ) -> None:
     """Predict a job's time, traffic, memory and disk. It assumes one machine per worker, and starts nothing."""
-    from coded_kmeans.api.config import DEFAULT_MEMORY_BUDGET_BYTES, ClusterConfig
+    from coded_kmeans.api.config import DEFAULT_MEMORY_BUDGET_BYTES, ClusterConfig, load_config
+    from coded_kmeans.cluster.assignment import assign_workers
+    from coded_kmeans.cluster.inventory import Inventory
     from coded_kmeans.coding.group import choose_groups
     from coded_kmeans.lloyd.limits import MAX_FEATURE_COUNT
     from coded_kmeans.lloyd.parameters import JobParameters
     from coded_kmeans.planning.prediction import predict_job
+    from coded_kmeans.planning.sites import limit_machine, predict_sites
     from coded_kmeans.planning.workload import Workload
 
     for option, value, maximum in (
@@ -100,12 +114,26 @@ def plan_job(
         if value > maximum:
             raise InvalidInputError(f"{option} must be at most {maximum}, got {value}")
     machine = machine_options.create_machine()
-    group, group_count = choose_groups(
-        cluster_options.worker_count,
-        cluster_options.privacy_threshold,
-        cluster_options.fault_threshold,
-        cluster_options.group_size,
-    )
+    if math.isnan(window_hours):
+        raise InvalidInputError("--window-hours must be a number, got nan")
+    privacy_threshold, group_size = cluster_options.privacy_threshold, cluster_options.group_size
+    if inventory_file is None:
+        if _is_passed(context, "window_hours"):
+            raise InvalidInputError("--window-hours needs --inventory")
+        group, group_count = choose_groups(
+            cluster_options.worker_count, privacy_threshold, cluster_options.fault_threshold, group_size
+        )
+        loads, warnings = [], []
+    elif _is_passed(context, "worker_count") or operator_count:
+        raise InvalidInputError("--inventory replaces --workers and --operators")
+    else:
+        fault_threshold = cluster_options.fault_threshold if _is_passed(context, "fault_threshold") else None
+        assignment = assign_workers(
+            load_config(inventory_file, Inventory), privacy_threshold, fault_threshold, group_size
+        )
+        group, group_count = assignment.group, len(assignment.groups)
+        loads, warnings = assignment.list_site_loads(), assignment.describe_site_risks()
+        operator_count = len({worker.host.operator_name for members in assignment.groups for worker in members})
     cluster = ClusterConfig(
         cluster_id="",
         privacy_threshold=group.privacy_threshold,
@@ -127,12 +155,64 @@ def plan_job(
         upper_bounds=(1.0,) * shape.feature_count,
     )
     workload = Workload(cluster, parameters, data.holder_row_counts)
-    prediction = dataclasses.asdict(predict_job(workload, machine, paused_count, operator_count))
+    limited_machine = limit_machine(machine, loads, group.size)
+    prediction = dataclasses.asdict(predict_job(workload, limited_machine, paused_count, operator_count))
+    sites = predict_sites(workload, machine, loads, paused_count, 3600 * window_hours) if loads else []
+    if sites:
+        prediction = {"fault_threshold": group.fault_threshold, **prediction}
+        warnings += _describe_window_misses(sites, window_hours)
     if as_json:
-        print_json(prediction)
+        print_json(prediction | ({"sites": sites} if sites else {}))
     else:
         rows = [(key, value, _format_with_unit(key, value)) for key, value in prediction.items()]
         print_table([("PREDICTION", "VALUE", ""), *rows])
+        if sites:
+            _print_sites(sites)
+    for warning in warnings:
+        print(f"warning: {warning}", file=sys.stderr)
+
+
+def _is_passed(context: typer.Context, name: str) -> bool:
+    source = context.get_parameter_source(name)
+    return source is not None and source.name != "DEFAULT"
+
+
+def _print_sites(sites: Sequence["SitePrediction"]) -> None:
+    rows = [
+        (
+            site.name,
+            site.workers_per_group,
+            _format_with_unit("_bytes", site.uplink_bytes) or site.uplink_bytes,
+            "stops"
+            if site.outage_job_seconds is None
+            else _format_with_unit("_seconds", site.outage_job_seconds) or site.outage_job_seconds,
+            site.uplink_megabits_per_second,
+            site.required_megabits_per_second,
+            site.outage_required_megabits_per_second,
+        )
+        for site in sites
+    ]
+    print()
+    header = "SITE", "WORKERS PER GROUP", "SENT", "JOB WITHOUT IT", "UPLINK Mbit/s", "REQUIRED", "WITH A SITE DOWN"
+    print_table([header, *rows])
+
+
+def _describe_window_misses(sites: Sequence["SitePrediction"], window_hours: float) -> list[str]:
+    misses, goal = [], f"a window of {window_hours:g} hours with paused workers"
+    if sites[0].required_megabits_per_second is None:
+        return [f"no uplink suffices for {goal}; use more or faster workers, or stored masks"]
+    if sites[0].outage_required_megabits_per_second is not None:
+        goal += " and a site down"
+    elif any(site.outage_job_seconds for site in sites):
+        misses.append(f"no uplink suffices for {goal} and a site down; use more or faster workers, or stored masks")
+    for site in sites:
+        required_rate = site.outage_required_megabits_per_second or site.required_megabits_per_second or 0.0
+        if (site.uplink_megabits_per_second or math.inf) < required_rate:
+            misses.append(
+                f"site {site.name!r} needs an uplink of {format_value(required_rate)} Mbit/s for {goal}, "
+                f"and has {format_value(site.uplink_megabits_per_second)}"
+            )
+    return misses
 
 
 def _format_with_unit(key: str, value: float) -> str:

@@ -50,9 +50,18 @@ def assign_spare(
     )
 
 
-def _list_usable_spares(context: Context, placement: Placement) -> list[int]:
+def count_site_members(placement: Placement, cluster: ClusterConfig, worker_index: int) -> dict[int, int]:
+    """Return, for each spare, how many other members of the group of `worker_index` are at the spare's site."""
+    members = next(members for members in placement.groups if worker_index in members)
+    counts = Counter(cluster.find_site(cluster.worker_addresses[each]) for each in members if each != worker_index)
+    sites = {spare: cluster.find_site(cluster.worker_addresses[spare]) for spare in placement.spare_workers}
+    return {spare: counts[site] if site else 0 for spare, site in sites.items()}
+
+
+def _list_usable_spares(context: Context, placement: Placement, worker_index: int) -> list[int]:
     """Return the spares without shares, first those with working disks and at least half of the most free space.
 
+    Of those, the first is from the site with the fewest members in the group of `worker_index`.
     A spare that holds shares had a position under a placement that was lost with the metadata.
     """
     registry, jobs = context.registry, context.view.jobs.values()
@@ -64,7 +73,8 @@ def _list_usable_spares(context: Context, placement: Placement) -> list[int]:
     heartbeats = {index: registry.links[index].heartbeat for index in spares}
     free_bytes = {index: -1 if each.write_error else each.free_bytes for index, each in heartbeats.items()}
     sufficient_bytes = max(free_bytes.values(), default=0) // 2
-    return sorted(spares, key=lambda index: -min(free_bytes[index], sufficient_bytes))
+    member_counts = count_site_members(placement, context.cluster, worker_index)
+    return sorted(spares, key=lambda index: (-min(free_bytes[index], sufficient_bytes), member_counts[index]))
 
 
 def _check_spares_are_reachable(context: Context, placement: Placement) -> None:
@@ -142,7 +152,7 @@ async def _write_replacement(
         if not any(worker_index in members for members in placement.groups):
             return
         check_not_isolated(context)
-        if not (spares := _list_usable_spares(context, placement)):
+        if not (spares := _list_usable_spares(context, placement, worker_index)):
             _check_spares_are_reachable(context, placement)
             raise RefusedError("no spare worker is responsive and free of the shares of current jobs")
         changed = assign_spare(placement, context.cluster, worker_index, spares)

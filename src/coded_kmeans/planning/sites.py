@@ -1,0 +1,107 @@
+"""Predicts each site's traffic, the job without it, and the uplink that the window needs (journal/sites.md)."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+from coded_kmeans.api.sites import SiteProperties
+from coded_kmeans.planning.prediction import JobAttempts, create_pauses
+from coded_kmeans.planning.timing import TCP_PAYLOAD_BYTES_PER_MEGABIT, Machine, Pauses
+from coded_kmeans.planning.workload import Workload
+
+BISECTION_STEP_COUNT = 40
+
+
+@dataclass(frozen=True)
+class SiteLoad:
+    site: SiteProperties
+    member_counts: tuple[int, ...]
+    """The site's workers in each group."""
+    has_every_coordinator: bool
+    blocks_etcd_quorum: bool
+    """Whether the etcd members of the other sites are no majority."""
+
+    def compute_uplink_factor(self, group_size: int) -> float:
+        """Return the uplink's bytes for each byte that every worker sends, in equal parts to its group's members."""
+        return sum(count * (group_size - count) / (group_size - 1) for count in self.member_counts)
+
+
+@dataclass(frozen=True)
+class SitePrediction:
+    """docs/cost.md defines the fields."""
+
+    name: str
+    workers_per_group: int
+    uplink_bytes: int
+    outage_job_seconds: float | None
+    uplink_megabits_per_second: float | None
+    required_megabits_per_second: float | None
+    outage_required_megabits_per_second: float | None
+
+
+def limit_machine(machine: Machine, loads: Sequence[SiteLoad], group_size: int) -> Machine:
+    """Return `machine` at the rate of the slowest site's workers, with the delay between the two furthest sites."""
+    loads = [load for load in loads if any(load.member_counts)]
+    rates = [
+        load.site.uplink_megabits_per_second * TCP_PAYLOAD_BYTES_PER_MEGABIT / factor
+        for load in loads
+        if load.site.uplink_megabits_per_second and (factor := load.compute_uplink_factor(group_size))
+    ]
+    round_trips = sorted(load.site.round_trip_milliseconds or 0 for load in loads)
+    one_way_seconds = sum(round_trips[-2:]) / 4000 if len(loads) > 1 else 0
+    return replace(
+        machine,
+        bytes_per_second=min([machine.bytes_per_second, *rates]),
+        hop_seconds=machine.hop_seconds + one_way_seconds,
+    )
+
+
+def _find_required_rate(job: JobAttempts, machine: Machine, pauses: Pauses, window_seconds: float) -> float | None:
+    """Return the lowest Mbit/s per worker with which the job meets the window, or None if `machine` is too slow."""
+
+    def meets_window(bytes_per_second: float) -> bool:
+        return job.predict_seconds(replace(machine, bytes_per_second=bytes_per_second), pauses).job <= window_seconds
+
+    insufficient_rate, sufficient_rate = 0.0, machine.bytes_per_second
+    if not meets_window(sufficient_rate):
+        return None
+    for _ in range(BISECTION_STEP_COUNT):
+        if meets_window(rate := (insufficient_rate + sufficient_rate) / 2):
+            sufficient_rate = rate
+        else:
+            insufficient_rate = rate
+    return sufficient_rate / TCP_PAYLOAD_BYTES_PER_MEGABIT
+
+
+def predict_sites(
+    workload: Workload, machine: Machine, loads: Sequence[SiteLoad], paused_count: int | None, window_seconds: float
+) -> list[SitePrediction]:
+    """`machine` describes a worker without the limits of the sites."""
+    job, group_size = JobAttempts(workload), workload.cluster.group_size
+    pauses = create_pauses(workload.cluster, paused_count)
+    outages = {
+        load.site.name: outage
+        for load in loads
+        if not (load.has_every_coordinator or load.blocks_etcd_quorum)
+        and math.isfinite((outage := replace(pauses, down_counts=load.member_counts)).predict_factor())
+    }
+    delayed_machine = replace(machine, hop_seconds=limit_machine(machine, loads, group_size).hop_seconds)
+    rate = _find_required_rate(job, delayed_machine, pauses, window_seconds)
+    worst_outage = max(outages.values(), key=Pauses.predict_factor, default=None)
+    outage_rate = _find_required_rate(job, delayed_machine, worst_outage, window_seconds) if worst_outage else None
+    worker_bytes = job.count_traffic(workload.cluster).job / (workload.cluster.group_count * group_size)
+
+    def predict_site(load: SiteLoad) -> SitePrediction:
+        factor, outage = load.compute_uplink_factor(group_size), outages.get(load.site.name)
+        remaining_machine = limit_machine(machine, [other for other in loads if other is not load], group_size)
+        return SitePrediction(
+            name=load.site.name,
+            workers_per_group=max(load.member_counts),
+            uplink_bytes=round(factor * worker_bytes),
+            outage_job_seconds=job.predict_seconds(remaining_machine, outage).job if outage else None,
+            uplink_megabits_per_second=load.site.uplink_megabits_per_second,
+            required_megabits_per_second=rate and factor * rate,
+            outage_required_megabits_per_second=outage_rate and factor * outage_rate,
+        )
+
+    return list(map(predict_site, loads))

@@ -1,0 +1,96 @@
+"""A cluster whose hosts are those of a SiteNetwork. Only the command line is used, so any release can run on it."""
+
+import contextlib
+import json
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from coded_kmeans.cluster.launcher import LocalCluster
+from coded_kmeans.evaluation.pauses import PauseSchedule
+from tests.sites.network import SiteNetwork, SiteSpec
+from tests.support.etcd import stop_and_delete_members
+
+CLIENT_SITE_INDEX = 250
+DEFAULT_PROGRAM = Path(sys.executable).with_name("coded-kmeans")
+ADMIN_OPTIONS = "--profile", "cluster/profiles/admin.toml"
+HOLDERS = "a", "b"
+
+
+class SiteCluster:
+    """`hosts` maps a site index and a host number to the host's table in the inventory."""
+
+    def __init__(self, network, hosts, program):
+        self.network, self.hosts, self._program = network, hosts, program
+
+    def run_on_host(self, host, *arguments, **options):
+        return self.network.run_command(*host, self._program, *arguments, **options)
+
+    def run_client(self, *arguments, **options):
+        """Raise RuntimeError unless the command succeeds."""
+        return _check_result(self.run_on_host((CLIENT_SITE_INDEX, 1), *arguments, **options))
+
+    def run_on_bundle(self, host, verb, *arguments):
+        """Run `cluster VERB BUNDLE` on `host`."""
+        return self.run_on_host(host, "cluster", verb, self.get_bundle(host), *arguments)
+
+    def get_bundle(self, host):
+        return self.network.directory / "cluster" / "hosts" / self.hosts[host]["address"]
+
+    def start_hosts(self, hosts):
+        with ThreadPoolExecutor(len(hosts)) as executor:
+            list(executor.map(lambda host: _check_result(self.run_on_bundle(host, "up", "--detach")), hosts))
+
+    def stop_hosts(self, hosts):
+        """The data of their etcd members is deleted."""
+        with ThreadPoolExecutor(len(hosts)) as executor:
+            list(executor.map(lambda host: stop_and_delete_members(LocalCluster(self.get_bundle(host))), hosts))
+
+    def wait_until_ready(self, timeout_seconds=60):
+        result = self.run_client("cluster", "status", *ADMIN_OPTIONS, "--wait-ready", timeout_seconds, "--json")
+        return json.loads(result.stdout)
+
+    def pause_workers(self, site_indexes, worker_count=1, interval_seconds=None, seed=0):
+        """Return a context in which `worker_count` random workers of the sites are paused."""
+        launchers = [LocalCluster(self.get_bundle(host)) for host in self.hosts if host[0] in site_indexes]
+        workers = [psutil.Process(each.pid) for launcher in launchers for each in launcher.get_processes()["workers"]]
+        return PauseSchedule(worker_count, interval_seconds, seed).pause_workers(workers)
+
+    def run_job(self, row_count=200, feature_count=2, cluster_count=2, iteration_count=1, **options):
+        """Run a job on synthetic rows. Return the report of `benchmark`, which compares it with the reference."""
+        result = self.run_client(
+            *("benchmark", "--profiles", "cluster/profiles", "--json", "--holders", len(HOLDERS)),
+            *("--rows", row_count, "--features", feature_count),
+            *("--clusters", cluster_count, "--iterations", iteration_count),
+            **options,
+        )
+        return json.loads(result.stdout)
+
+
+def _check_result(result):
+    if result.returncode:
+        raise RuntimeError(f"{result.args[5:]} exited with status {result.returncode}: {result.stderr}")
+    return result
+
+
+@contextlib.contextmanager
+def start_site_cluster(directory, sites, hosts, *init_options, inventory=None, program=DEFAULT_PROGRAM):
+    """Start every host, and yield the SiteCluster. `inventory` has further keys. Clients have a site of their own."""
+    round_trip_milliseconds = min(site.round_trip_milliseconds for site in sites.values())
+    sites = sites | {CLIENT_SITE_INDEX: SiteSpec(round_trip_milliseconds=round_trip_milliseconds)}
+    (directory / "inventory.toml").write_bytes(
+        msgspec.toml.encode({"hosts": list(hosts.values()), **(inventory or {})})
+    )
+    with SiteNetwork(directory, sites) as network:
+        cluster = SiteCluster(network, hosts, program)
+        cluster.run_client(
+            "cluster", "init", "cluster", "--inventory", "inventory.toml", "--holders", ",".join(HOLDERS), *init_options
+        )
+        try:
+            cluster.start_hosts(hosts)
+            yield cluster
+        finally:
+            cluster.stop_hosts(hosts)
