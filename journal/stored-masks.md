@@ -77,6 +77,8 @@ the direct conversion if more than S / 3 workers lack them. Snapshots of memory 
 
 ## Sizes and readiness
 
+[mask-availability.md](mask-availability.md) has since replaced the rule for usable masks, here and above.
+
 - A batch takes about 16 masks and discards the rest of the last one: 5% of the preparation in the job above. Smaller
   masks waste less, but that job already has about 8,000 per worker, and each name is in every coordinator's memory.
 - Each mask has its own dealings. One seed per attempt, with an offset per mask, would save messages that are small

@@ -282,7 +282,8 @@ class Workload:
         deadline = time.monotonic() + self._options.preparation_seconds
         while time.monotonic() < deadline:
             status = self._get_status(ADMIN, job_id).response
-            if status and (masks := status["masks"]) and masks["coverage"] == masks["maximum_coverage"]:
+            masks = status and status["masks"]
+            if masks and masks["coverage"] == masks["maximum_coverage"] and not masks["degraded_coverage"]:
                 return
             time.sleep(POLL_SECONDS)
 

@@ -58,11 +58,15 @@ class GetJobStatus(Message, frozen=True):
 
 class MaskStatus(msgspec.Struct, frozen=True):
     coverage: float
-    """The fraction of all passes for which masks are ready."""
+    """The fraction of all passes for which a quorum stores masks."""
     maximum_coverage: float
-    """What the disk budgets allow. The preparation has ended when `coverage` equals it."""
+    """What the disk budgets allow. The preparation has ended when `coverage` equals it and none is degraded."""
     worker_bytes: int
     """The mean size of the ready masks on one worker, in the group that has the most."""
+    degraded_coverage: float = 0.0
+    """The part of `coverage` whose masks more than S / 3 workers lack. They are being replaced."""
+    cutoff_coverage: float | None = None
+    """The predicted `coverage` at the cutoff, at the rate of the last ten minutes. None without a cutoff."""
 
 
 class JobStatus(Message, frozen=True, kw_only=True):

@@ -69,7 +69,8 @@ def wait_for_masks(client: Client, job_id: str, show_progress: ProgressDisplay) 
     """Return once the open job has all the masks that it needs and that fit the workers' disk budgets."""
     with show_progress("Preparing masks") as progress:
         while masks := client.get_status(job_id).masks:
-            if masks.coverage >= masks.maximum_coverage and min(client.get_cluster_status().quorum_margins) >= 0:
+            is_complete = masks.coverage >= masks.maximum_coverage and not masks.degraded_coverage
+            if is_complete and min(client.get_cluster_status().quorum_margins) >= 0:
                 return masks
             progress.update(round(1000 * masks.coverage), max(round(1000 * masks.maximum_coverage), 1))
             time.sleep(MASK_POLL_SECONDS)

@@ -39,7 +39,10 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
     maximum_clipped_fraction: float = DEFAULT_MAXIMUM_CLIPPED_FRACTION
     """With `clip`, an upload is refused if a larger fraction of the values of any one feature is clipped."""
     expected_row_count: int | None = None
-    """Of all holders together. With it, the workers prepare masks while the job is open. It never affects a result."""
+    """Of all holders together. With it, the workers prepare masks while the job is open. It never affects a result.
+
+    If it is None, a recurring job gets the row count of the previous one at its creation.
+    """
     transforms: tuple[FeatureTransform, ...] = ()
     """One per feature, or empty. Only clients apply them, with `RowTransformer`; `Reference` takes transformed rows."""
     seed: int = 0

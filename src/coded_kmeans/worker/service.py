@@ -151,7 +151,8 @@ class Worker:
             link.send(message)
 
     def _broadcast_change(self, change: InventoryChange) -> None:
-        if change.removed and self._store.has_unreadable_objects:  # No coordinator must take these for losses.
+        # No coordinator must take unreadable objects for losses, or see fewer masks before it sees their freed budget.
+        if change.removed and (self._store.has_unreadable_objects or any(map(is_mask_name, change.removed))):
             self._broadcast_heartbeat()
         self._broadcast_message(change)
         self._network.peer_certificates.add_revocations(list_revocation_ids(change.added))

@@ -61,7 +61,9 @@ def _format_holder_count(status: JobStatus) -> str:
 
 def _format_masks(masks: MaskStatus) -> str:
     limit = f"; at most {masks.maximum_coverage:.1%} is possible" if masks.maximum_coverage < 1 else ""
-    return f"{masks.coverage:.1%} in {masks.worker_bytes / 2**20:.0f} MiB per worker{limit}"
+    degraded = f"; {masks.degraded_coverage:.1%} is being replaced" if masks.degraded_coverage else ""
+    prediction = "" if masks.cutoff_coverage is None else f"; {masks.cutoff_coverage:.1%} is predicted at the cutoff"
+    return f"{masks.coverage:.1%} in {masks.worker_bytes / 2**20:.0f} MiB per worker{degraded}{prediction}{limit}"
 
 
 def _list_rows(client: Client, status: JobStatus) -> list[tuple[str, object]]:

@@ -5,6 +5,8 @@ import contextlib
 from collections.abc import Awaitable, Callable
 from typing import TypeAlias
 
+from msgspec.structs import replace
+
 from coded_kmeans.api.messages import Revision
 from coded_kmeans.api.objects import format_uploaded_name
 from coded_kmeans.api.records import JobRecord
@@ -36,6 +38,8 @@ from coded_kmeans.planning.start_memory import check_start_memory
 
 NameConfirmation: TypeAlias = Callable[[str, str], Awaitable[None]]
 """As `Confirmation.confirm_name_usage`."""
+MINIMUM_MASKED_SCORE_COUNT = 100_000
+"""Rows times clusters. Masks would save a smaller pass only a few MB per worker, so they are not its default."""
 
 
 async def create_job(
@@ -65,10 +69,21 @@ def _check_required_holders(context: Context, required_holders: tuple[str, ...])
         raise InvalidInputError(f"required_holders: these holders were removed and cannot upload: {', '.join(removed)}")
 
 
+async def _choose_expected_row_count(context: Context, request: CreateJob) -> int | None:
+    """Return the requested `expected_row_count`, or else the `row_count` of the newest sealed job of that name."""
+    if request.parameters.expected_row_count is not None or not request.name:
+        return request.parameters.expected_row_count
+    jobs = await context.catalog.read_records(JOB_PREFIX, JobRecord)
+    sealed_jobs = [job for job in jobs if job.name == request.name and job.sealed_at is not None]
+    row_count = max(sealed_jobs, key=lambda job: job.created_at).row_count if sealed_jobs else 0
+    return row_count if row_count * request.parameters.cluster_count >= MINIMUM_MASKED_SCORE_COUNT else None
+
+
 async def _build_record(context: Context, creator: Identity, request: CreateJob) -> JobRecord:
     cluster, job_id, parameters = context.cluster, request.job_id, request.parameters
     _check_required_holders(context, request.required_holders)
     check_job_limits(parameters, cluster.group, row_count=1)
+    parameters = replace(parameters, expected_row_count=await _choose_expected_row_count(context, request))
     layout = ShareLayout(cluster.group, parameters)
     if request.cutoff is not None:
         check_new_cutoff(context, request.cutoff)

@@ -1,4 +1,4 @@
-"""Prepares one group's masks while it has nothing else to do, hands them to batches, and deletes the useless ones."""
+"""Prepares one group's masks while no job runs, hands them to batches, and deletes the useless ones."""
 
 import asyncio
 import contextlib
@@ -13,16 +13,18 @@ from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import JobRecord
 from coded_kmeans.api.tasks import AssignTask, PrepareTask
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.masks.availability import select_objects
 from coded_kmeans.coordinator.masks.inventory import (
     CATCH_UP_SECONDS,
-    find_usable_objects,
+    MaskSupply,
+    find_objects,
     format_mask_prefix,
     get_mask_plan,
     get_members,
     measure_supply,
 )
 from coded_kmeans.coordinator.scheduling.admission import admits_batch
-from coded_kmeans.coordinator.scheduling.attempt import Attempt
+from coded_kmeans.coordinator.scheduling.attempt import MISSED_HEARTBEAT_SECONDS, Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
 from coded_kmeans.coordinator.scheduling.group_memory import GroupMemory
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
@@ -30,16 +32,15 @@ from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.waiting import POLL_SECONDS
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.leader_load import LeaderPool
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 from coded_kmeans.planning.sizing import predict_task_cost
 
 PERIOD_SECONDS = 0.25
 COLLECTION_SECONDS = 2.0
 MAXIMUM_ATTEMPT_COUNT = 16
 """It includes the attempts that wait for paused workers. A worker that resumes runs all of them at once."""
-UPLOAD_IDLE_SECONDS = 1.0
 DISCARD_SECONDS = 20.0
-"""An object of an open job is deleted once it has been unusable for this long, while the group had a quorum."""
+"""An object of an open job is deleted once it has been lost for this long, while the group had a quorum."""
 MAXIMUM_DELAY_SECONDS = 60.0
 ACTIVE_STATES = ("open", "running")
 
@@ -50,6 +51,8 @@ logger = logging.getLogger(__name__)
 class _Preparation:
     attempt: Attempt
     names: list[str]
+    is_last: bool
+    """The job reaches its maximum coverage with it, so any further preparation only replaces objects."""
     has_succeeded: bool = False
 
 
@@ -64,15 +67,15 @@ class MaskPool:
     def __init__(
         self, context: Context, group_index: int, fence: int, memory: GroupMemory, has_tasks: Callable[[], bool]
     ) -> None:
+        """`has_tasks` returns whether the group has tasks that preparations must yield to."""
         self._context, self._group_index, self._fence, self._has_tasks = context, group_index, fence, has_tasks
         self._memory, self._loop = memory, asyncio.get_running_loop()
         self._preparations: dict[_Preparation, asyncio.Task[None]] = {}
         self._attempt_ids: deque[bytes] = deque(maxlen=4 * MAXIMUM_ATTEMPT_COUNT)
         self._spent_names: set[str] = set()
-        """Given to a batch, or made by a failed attempt."""
+        """Given to a batch, made by a failed attempt, or evicted for a replacement."""
         self._unusable_since: dict[str, float] = {}
         self._leaders = LeaderPool(has_pending_batches=True)
-        self._staged_count = 0
         self._next_start_time = self._next_collection_time = self._delay_seconds = 0.0
 
     def add_masks(self, job_id: str, task: AssignTask, workers: Sequence[int]) -> tuple[AssignTask, set[int]]:
@@ -80,18 +83,26 @@ class MaskPool:
         context, progress = self._context, self._context.view.jobs.get(job_id)
         if not progress or not (plan := get_mask_plan(context, progress)) or not plan.fits_batch(task.block_count):
             return task, set()
-        unchecked = {name for each in self._preparations if not each.has_succeeded for name in each.names}
-        members = get_members(context, self._group_index)._replace(responsive=build_mask(workers))
-        names, holders, object_count = [], -1, plan.count_batch_objects(task.block_count)
-        usable_names = find_usable_objects(context, job_id, plan, self._group_index)
-        for name in sorted(usable_names - self._spent_names - unchecked):
-            if members.can_use(common_holders := holders & context.registry.location_masks[name]):
-                names.append(name)
-                holders = common_holders
-                if len(names) == object_count:
-                    others = {index for index in context.get_members(self._group_index) if not holders >> index & 1}
-                    return replace(task, masks=tuple(names), mask_format=plan.mask_format), others
-        return task, set()
+        members, locations = get_members(context, self._group_index), find_objects(context, job_id, plan)
+        # A degraded object that paused members are about to receive would needlessly exclude them from the batch.
+        skipped_names = self._spent_names.union(
+            name
+            for each in self._preparations
+            for name in each.names
+            if not each.has_succeeded or members.is_degraded(locations.get(name, 0))
+        )
+        # A worker that has missed a heartbeat may be paused, so the batch must not depend on it if it need not.
+        timely_workers = context.registry.get_responsive_workers(workers, MISSED_HEARTBEAT_SECONDS)
+        names, common_locations = select_objects(
+            {name: bitmap for name, bitmap in locations.items() if name not in skipped_names},
+            build_mask(timely_workers if len(timely_workers) >= members.group.quorum else workers),
+            members.group.quorum,
+            plan.count_batch_objects(task.block_count),
+        )
+        if not names:
+            return task, set()
+        others = set(context.get_members(self._group_index)).difference(iterate_mask(common_locations))
+        return replace(task, masks=tuple(names), mask_format=plan.mask_format), others
 
     def spend_masks(self, names: Sequence[str]) -> None:
         """Record that an attempt uses `names`, so that `add_masks` gives them to no other."""
@@ -140,24 +151,27 @@ class MaskPool:
                 task.cancel()
 
     def _can_start(self) -> bool:
-        """Yield to uploads, and to every other attempt of the group: validations, transfers and repairs."""
-        context, now = self._context, self._loop.time()
+        """Beside the group's other attempts, such as validations and repairs, one preparation runs at a time."""
+        context = self._context
         if not self.list_open_jobs():
             return False
-        staged_count = len(context.registry.staged_names)
-        if staged_count > self._staged_count:
-            self._next_start_time = max(self._next_start_time, now + UPLOAD_IDLE_SECONDS)
-        self._staged_count = staged_count
         links = [context.registry.links[index] for index in context.list_usable_workers(self._group_index)]
+        other_attempt_ids = {each for link in links for each in link.heartbeat.progress}.difference(self._attempt_ids)
         loads = [each.attempt.get_load() for each in self._preparations if not each.has_succeeded]
         return (
-            now >= self._next_start_time
+            self._loop.time() >= self._next_start_time
             and context.has_quorum(self._group_index)
             and not self._has_tasks()
-            and not {each for link in links for each in link.heartbeat.progress}.difference(self._attempt_ids)
+            and not (other_attempt_ids and loads)
             and len(self._preparations) < MAXIMUM_ATTEMPT_COUNT
             and admits_batch(loads)
         )
+
+    def _evict_objects(self, supply: MaskSupply, count: int) -> None:
+        """Free the disk budget of up to `count` objects that need a replacement, those on the fewest workers first."""
+        if names := [*supply.degraded_names, *supply.unavailable_names][-count:]:
+            self._spent_names.update(names)
+            self._next_collection_time, self._next_start_time = 0.0, self._loop.time() + COLLECTION_SECONDS
 
     def _create_preparation(self, progress: JobProgress) -> _Preparation | None:
         context, job_id = self._context, progress.job.job_id
@@ -165,8 +179,12 @@ class MaskPool:
             return None
         supply = measure_supply(context, progress, plan, self._group_index)
         pending = {name for each in self._preparations for name in each.names}
-        missing_count = supply.needed_count - len(supply.usable_names | {name for name in pending if job_id in name})
-        if (count := min(missing_count, supply.free_count - len(pending), plan.count_attempt_objects())) <= 0:
+        missing_count = supply.needed_count - len(supply.complete_names | {name for name in pending if job_id in name})
+        if (count := min(missing_count, plan.count_attempt_objects())) <= 0:
+            return None
+        if supply.free_count <= 0 and not pending:
+            self._evict_objects(supply, count)
+        if (count := min(count, supply.free_count - len(pending))) <= 0:
             return None
         task = PrepareTask(plan.mask_format, count)
         if not self._memory.admits_attempt(predict_task_cost(plan.layout.group, task)):
@@ -188,7 +206,7 @@ class MaskPool:
         self._attempt_ids.append(attempt.plan.attempt_id)
         prefix = format_mask_prefix(job_id, plan) + attempt.plan.attempt_id.hex()
         names = [f"{prefix}-{index}" for index in range(count)]
-        return _Preparation(attempt, names)
+        return _Preparation(attempt, names, is_last=supply.usable_count + count >= supply.reachable_count)
 
     async def _run_preparation(self, preparation: _Preparation) -> None:
         attempt, context = preparation.attempt, self._context
@@ -202,9 +220,13 @@ class MaskPool:
             attempt.end()
             if not preparation.has_succeeded:
                 self._spent_names.update(preparation.names)
-        holders = build_mask(attempt.list_workers(attempt.state.finished))
-        is_usable = preparation.has_succeeded and get_members(context, self._group_index).can_use(holders)
-        self._delay_seconds = 0.0 if is_usable else min(2 * self._delay_seconds + 1, MAXIMUM_DELAY_SECONDS)
+        members = get_members(context, self._group_index)
+        locations = build_mask(attempt.list_workers(attempt.state.finished))
+        is_useful = members.is_complete(locations) if preparation.is_last else members.is_usable(locations)
+        if preparation.has_succeeded and is_useful:
+            self._delay_seconds = 0.0
+        else:
+            self._delay_seconds = min(2 * self._delay_seconds + 1, MAXIMUM_DELAY_SECONDS)
         self._next_start_time = max(self._next_start_time, self._loop.time() + self._delay_seconds)
 
     async def _wait_for_members(self, attempt: Attempt) -> None:
@@ -233,7 +255,10 @@ class MaskPool:
         if not (names := self._find_useless_objects()) or not await self._confirm_lease():
             return
         names &= self._find_useless_objects()  # The view now has the job of each of `names`.
-        for index in self._context.list_usable_workers(self._group_index):
+        members = get_members(self._context, self._group_index)
+        for index in iterate_mask(
+            members.present | members.responsive
+        ):  # A paused one needs the space when it resumes.
             self._context.registry.links[index].delete_objects("masks", names)
 
     def _find_useless_objects(self) -> set[str]:
@@ -248,19 +273,20 @@ class MaskPool:
         if not context.view.is_reconciled or len(usable_workers) < group.quorum:
             self._unusable_since.clear()
             return set()
-        previous_times, self._unusable_since, useless_names = self._unusable_since, {}, set()
-        prefixes = tuple(
-            format_mask_prefix(job_id, plan)
-            for job_id, each in context.view.jobs.items()
-            if _may_be_sealed(context, each.job) and (plan := get_mask_plan(context, each))
-        )
+        previous_times, self._unusable_since, useless_names, prefixes = self._unusable_since, {}, set[str](), []
+        for job_id, each in context.view.jobs.items():
+            if _may_be_sealed(context, each.job) and (plan := get_mask_plan(context, each)):
+                prefixes.append(format_mask_prefix(job_id, plan))
+                useless_names.update(
+                    set(measure_supply(context, each, plan, self._group_index).replaced_names) - pending
+                )
         for name in [name for name in context.registry.mask_names if locations[name] & members.responsive]:
             progress = context.view.jobs.get(parse_object_name(name)[0])
             if progress and progress.job.state == "running":
                 continue
             if progress is None or not _may_be_sealed(context, progress.job) or name in self._spent_names:
                 useless_names.add(name)
-            elif name not in pending and not (name.startswith(prefixes) and members.can_use(locations[name])):
+            elif name not in pending and (not name.startswith(tuple(prefixes)) or members.is_lost(locations[name])):
                 self._unusable_since[name] = previous_times.get(name, now)
         useless_names.update(name for name, since in self._unusable_since.items() if now > since + DISCARD_SECONDS)
         return useless_names

@@ -117,6 +117,8 @@ class AttemptState:
         self.finished = self.failed = 0
         self.awaits_centers = isinstance(plan.task, AssignTask) and plan.task.centers is None
         self.has_avoidable_link = False
+        self.is_group_busy = False
+        """Other batches use the links, so this one may lack a quorum for PAUSED_STALL_SECONDS, not STALL_SECONDS."""
         is_repeated_validation = isinstance(plan.task, ValidateTask) and plan.follows_failure
         self._degraded_limit = REPEATED_VALIDATION_DEGRADED_SECONDS if is_repeated_validation else STALL_SECONDS
         self._ticked_at = now
@@ -222,7 +224,9 @@ class AttemptState:
         # The running workers form a quorum only together with some that have left this attempt or were omitted. Under
         # rotating pauses such an attempt advances by one hop per rotation, and a new one would not wait at all.
         if self._has_quorums(tick.timely) and not self._has_quorums(tick.timely & live):
-            self._degraded_seconds += elapsed_seconds
+            self._degraded_seconds += elapsed_seconds * (
+                STALL_SECONDS / PAUSED_STALL_SECONDS if self.is_group_busy else 1
+            )
         elif self._has_quorums(tick.timely & live):
             self._degraded_seconds = max(self._degraded_seconds - DEGRADED_DECAY_RATE * elapsed_seconds, 0.0)
 

@@ -63,7 +63,7 @@ class GroupDriver:
         self._memory = GroupMemory(context.cluster.batch_budget_bytes)
         self._memory_queue: dict[TaskKey, None] = {}
         """The running tasks whose next attempt waits for memory, in the order of their arrival."""
-        self._masks = MaskPool(context, group_index, self._fence_revision, self._memory, self._has_advancing_tasks)
+        self._masks = MaskPool(context, group_index, self._fence_revision, self._memory, self._has_priority_tasks)
         self._merger, self._divider = ValidationMerger(context), BatchDivider()
         self._tasks = asyncio.TaskGroup()
         self._running: dict[TaskKey, asyncio.Task[None]] = {}
@@ -89,8 +89,22 @@ class GroupDriver:
             self._tasks.create_task(self._masks.maintain_forever())
             await repeat_forever(self._schedule_tasks, self._context.view.changed, PERIOD_SECONDS)
 
-    def _has_advancing_tasks(self) -> bool:
-        return bool(self._running.keys() - self._waiting - self._early_keys - self._context.stalls.keys())
+    def _has_priority_tasks(self) -> bool:
+        """Return whether a task advances, other than validations that all have their slots and their memory."""
+        keys = self._running.keys() - self._waiting - self._early_keys - self._context.stalls.keys()
+        queued = (task for key, task in self._ready.items() if key.kind == "validate" and key not in self._running)
+        return bool(keys) and (
+            any(key.kind != "validate" or key in self._memory_queue for key in keys)
+            or any(map(self._can_start, queued))
+        )
+
+    def _update_masked_batches(self) -> None:
+        """Tell each batch with stored masks whether the group has other work. An abandoned batch loses its masks."""
+        batches = [each for key, each in self._attempts.items() if key.kind == "assign"]
+        if masked_batches := [each for each in batches if cast(AssignTask, each.plan.task).masks]:
+            advancing = {each for each in batches if not (each.state.awaits_centers or each.get_load().is_blocked)}
+            for attempt in masked_batches:
+                attempt.state.is_group_busy = bool(advancing - {attempt})
 
     async def _fail_jobs_without_source(self) -> None:
         for progress in list(self._context.view.jobs.values()):
@@ -113,6 +127,7 @@ class GroupDriver:
         self._cancel_outdated_tasks(ready)
         for key, attempt in self._attempts.items():
             attempt.state.has_avoidable_link = key in ready and self._has_avoidable_link(ready[key], attempt)
+        self._update_masked_batches()
         stalled_job_ids = {key.job_id for key in self._context.stalls}
         for key, task in sorted(ready.items(), key=lambda item: item[0].job_id in stalled_job_ids):
             if key in self._waiting and self._has_capacity(key, ready) and self._has_quorums(task):

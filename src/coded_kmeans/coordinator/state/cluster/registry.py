@@ -114,7 +114,7 @@ class WorkerRegistry:
     def __init__(self, worker_count: int) -> None:
         self._worker_count = worker_count
         self._loop = asyncio.get_running_loop()
-        self._started_at = self._loop.time()
+        self.started_at = self._loop.time()
         self.links: dict[int, WorkerLink] = {}
         """The workers whose inventory is complete."""
         self.location_masks: dict[str, int] = {}
@@ -122,8 +122,9 @@ class WorkerRegistry:
         self.job_objects: dict[str, dict[str, None]] = {}
         """The keys of `location_masks` by job id."""
         self.staged_names: dict[str, None] = {}
-        self.mask_names: dict[str, None] = {}
-        """Those of the staged objects, and of the masks."""
+        """Those of the staged objects."""
+        self.mask_names: dict[str, float] = {}
+        """Those of the masks, each with the event loop's time of its first report, or -inf if a new link listed it."""
         self._object_change_counts: Counter[str] = Counter()
         self._link_change_count = 0
         self.record_bitmaps: dict[str, dict[RecordVersion, int]] = {}
@@ -158,7 +159,7 @@ class WorkerRegistry:
     @property
     def awaits_first_connections(self) -> bool:
         """Whether a worker may be absent only because the coordinator has just started."""
-        is_starting = self._loop.time() < self._started_at + STARTUP_SECONDS
+        is_starting = self._loop.time() < self.started_at + STARTUP_SECONDS
         return is_starting and len(self.heartbeat_delays) < self._worker_count
 
     @functools.cached_property
@@ -201,7 +202,7 @@ class WorkerRegistry:
                 link.objects.update(added)
                 link.objects.difference_update(message.removed)
                 if self.links.get(link.index) is link:
-                    self._update_location_masks(link.index, added, message.removed)
+                    self._update_location_masks(link.index, added, message.removed, link.last_seen)
                     self._object_change_counts.update(name.partition("/")[0] for name in (*added, *message.removed))
                 self._remove_digests(link, message.removed)
             case RecordDigests():
@@ -216,7 +217,9 @@ class WorkerRegistry:
                 if handler := self.attempt_handlers.get(message.attempt_id):
                     handler(link, message)
 
-    def _update_location_masks(self, worker_index: int, added: Sequence[str], removed: Sequence[str]) -> None:
+    def _update_location_masks(
+        self, worker_index: int, added: Sequence[str], removed: Sequence[str], added_at: float = -math.inf
+    ) -> None:
         bit = 1 << worker_index
         for name in added:
             if not (mask := self.location_masks.get(name, 0)):
@@ -224,7 +227,7 @@ class WorkerRegistry:
                 if is_staged_name(name):
                     self.staged_names[name] = None
                 elif is_mask_name(name):
-                    self.mask_names[name] = None
+                    self.mask_names[name] = added_at
             self.location_masks[name] = mask | bit
         for name in removed:
             if mask := self.location_masks.get(name, 0) & ~bit:
