@@ -5,7 +5,6 @@ makes consecutive sets overlap in time by that skew.
 """
 
 import argparse
-import os
 import random
 import signal
 import time
@@ -13,8 +12,11 @@ from collections.abc import Set
 from contextlib import suppress
 from pathlib import Path
 
+import psutil
+
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.evaluation.pauses import signal_process_trees
 
 EXIT_SIGNALS = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP}
 
@@ -27,8 +29,8 @@ def signal_workers(cluster: LocalCluster, worker_indexes: Set[int], signal_numbe
     """The pids are read on every call, because a worker may have been restarted."""
     for worker in cluster.get_processes()["workers"] if worker_indexes else ():
         if worker.index in worker_indexes and worker.pid is not None:
-            with suppress(ProcessLookupError):
-                os.kill(worker.pid, signal_number)
+            with suppress(psutil.NoSuchProcess):
+                signal_process_trees(lambda each: each.send_signal(signal_number), [psutil.Process(worker.pid)])
 
 
 def rotate_pauses(cluster: LocalCluster, arguments: argparse.Namespace) -> None:

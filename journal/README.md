@@ -16,7 +16,7 @@ Each file records one design decision: the problem, the options with their figur
 - [conversion-code.md](conversion-code.md): A code with fewer additions for the conversion to binary
 - [rotation-code.md](rotation-code.md): A conversion code whose coefficients are rotations
 - [stored-masks.md](stored-masks.md): Running the conversions' adders before the cutoff
-- [mask-availability.md](mask-availability.md): Keeping masks through a site's outage, and preparing them by default (an unapplied patch)
+- [mask-availability.md](mask-availability.md): Keeping masks through a site's outage, and preparing them by default
 - [slices.md](slices.md): Passes as independent slices: design, measurements and what failed
 - [full-size-slices.md](full-size-slices.md): Slices with 600 million rows on 300 machines, against the targets
 - [scaling-with-slices.md](scaling-with-slices.md): Four groups on 664 machines against one, beside plain TCP
@@ -76,7 +76,7 @@ Each file records one design decision: the problem, the options with their figur
 - [small-jobs.md](small-jobs.md): Idle waits and start-up in small jobs
 - [separate-machines.md](separate-machines.md): The assignment pass on separate machines
 - [cost-model.md](cost-model.md): How `plan` predicts a job's cost
-- [engines.md](engines.md): Running attempts in several processes of one worker (an unapplied patch)
+- [engines.md](engines.md): Running attempts in several processes of one worker
 
 ## Network
 
@@ -85,7 +85,7 @@ Each file records one design decision: the problem, the options with their figur
 - [slice-frames.md](slice-frames.md): The cost of moving slices' frames
 - [tls-key-limit.md](tls-key-limit.md): Replacing connections before the AES-GCM key limit
 - [proxy.md](proxy.md): Clients that connect through `HTTPS_PROXY`
-- [sites.md](sites.md): Sites, their emulation, NAT and IPv6, and the plan for a slow or lost site (an unapplied patch)
+- [sites.md](sites.md): Sites, their emulation, NAT and IPv6, and the plan for a slow or lost site
 
 ## Operation
 

@@ -30,7 +30,7 @@ SLOW_MODULES_OF_FAST_DIRECTORIES = {
     "lloyd": ("extreme_sizes", "release", "traffic"),
     "scheduling": ("faulty_processes", "paused_jobs"),
     "slices": ("batches", "histories"),
-    "worker": ("authorization",),
+    "worker": ("authorization", "engine_processes"),
 }
 
 

@@ -21,6 +21,7 @@ from coded_kmeans.api.config import ClusterConfig, load_config
 from coded_kmeans.cluster.directory import initialize_cluster
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.cluster.readiness import wait_until_ready
+from coded_kmeans.evaluation.pauses import signal_process_trees
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from coded_kmeans.storage.objects import ObjectStore
@@ -213,13 +214,13 @@ class FaultRun:
     def pause_processes(self, kind, indexes):
         for index, handle in zip(indexes, self._get_handles("pause", kind, indexes), strict=True):
             self._stopped_handles[kind, index] = handle
-            handle.suspend()
+            signal_process_trees(psutil.Process.suspend, [handle])
 
     def resume_processes(self):
         if self._stopped_handles:
             self.recorder.record_event("fault", action="resume")
         while self._stopped_handles:
-            self._stopped_handles.popitem()[1].resume()
+            signal_process_trees(psutil.Process.resume, [self._stopped_handles.popitem()[1]])
 
     def kill_processes(self, **indexes_by_kind):
         handles = [

@@ -75,11 +75,14 @@ FAULTS = {
 
 
 def read_peak_bytes(worker):
-    return int(re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{worker.pid}/status").read_text())[1]) * 2**10
+    """Return the sum of the peaks of the worker process and of its engines, which bounds their common peak."""
+    statuses = (Path(f"/proc/{each.pid}/status").read_text() for each in (worker, *worker.children()))
+    return sum(int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) for status in statuses) * 2**10
 
 
 def reset_peak_bytes(worker):
-    Path(f"/proc/{worker.pid}/clear_refs").write_text("5")
+    for process in (worker, *worker.children()):
+        Path(f"/proc/{process.pid}/clear_refs").write_text("5")
 
 
 @contextmanager

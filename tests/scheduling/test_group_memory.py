@@ -1,6 +1,7 @@
 """The attempts of a group stay within the workers' memory budget."""
 
 import asyncio
+import dataclasses
 from unittest import mock
 
 import pytest
@@ -18,6 +19,7 @@ from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.mpc.runtime.cost import Cost, SliceMemory
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
 from coded_kmeans.planning import sizing
+from coded_kmeans.planning.engines import MINIMUM_ENGINE_ATTEMPT_BYTES
 from coded_kmeans.planning.masks import plan_masks
 from tests.planning.test_sizing import PARAMETERS, create_cluster
 from tests.simulation.scheduler import run_in_virtual_time
@@ -95,6 +97,19 @@ def test_attempt_above_the_budget_runs_alone():
     assert len(fill_memory(GroupMemory(1), COST)) == 1
 
 
+def test_large_attempt_gets_the_lane_with_the_least_work_left():
+    memory, cost = GroupMemory(2**40), dataclasses.replace(COST, sent_bytes=MINIMUM_ENGINE_ATTEMPT_BYTES)
+    assert memory.choose_lane(cost) == 0
+    memory.lane_count, reservations = 3, []
+    assert memory.choose_lane(dataclasses.replace(cost, sent_bytes=cost.sent_bytes - 1)) == 0
+    for _ in range(3):
+        reservations.append(Reservation(cost, LeaderLoad(lane=memory.choose_lane(cost))))
+        memory.reservations.add(reservations[-1])
+    assert [each.load.lane for each in reservations] == [1, 2, 3]
+    reservations[1].load.pending_run_count = 1
+    assert memory.choose_lane(cost) == 2
+
+
 def test_retries_without_masks_wait_for_memory_and_starve_no_validation(monkeypatch):
     cluster, started_tasks, byte_counts = create_cluster(150, 12288), [], []
     tasks = create_tasks(cluster)
@@ -112,6 +127,7 @@ def test_retries_without_masks_wait_for_memory_and_starve_no_validation(monkeypa
         context.get_members.return_value = context.list_usable_workers.return_value = tuple(range(150))
         context.registry.links, context.registry.location_masks = {}, {"input": 2**150 - 1}
         context.suspects.excluded_workers = set()
+        context.count_lanes.return_value = 0
         driver = GroupDriver(context, 0, {"lease": 1})
         driver._tasks, driver._faults.handle_failure = asyncio.get_running_loop(), count_failure
         driver._masks.add_masks = lambda *_: (tasks["masks"], set())

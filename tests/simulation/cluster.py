@@ -9,8 +9,9 @@ from coded_kmeans.api.records import decode_record
 from coded_kmeans.coordinator.service import Coordinator
 from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, Placement
 from coded_kmeans.net.interface import Identity
-from coded_kmeans.worker.service import Worker
+from coded_kmeans.worker.service import EngineOptions, Worker
 from tests.simulation.disk import SimulatedDisk
+from tests.simulation.engines import SimulatedEngineProcess
 from tests.simulation.invariants import StorageMonitor, read_manifests
 from tests.simulation.metadata import MemoryDatabase, SimulatedStore
 from tests.simulation.network import Fabric, SimulatedNetwork, format_host
@@ -37,6 +38,8 @@ class Machine:
     def __init__(self, cluster, identity, run_process):
         self.identity, self.host = identity, format_host(identity)
         self.loop = self.task = self.service = None
+        self.engines, self.can_start_engines = {}, True
+        """The latest process of each engine index."""
         self.clock_skew_seconds = 0.0
         self._cluster, self._run_process = cluster, run_process
         self._down_count = 1
@@ -53,6 +56,10 @@ class Machine:
 
     def kill(self, is_power_loss=False):
         if self.is_up:
+            for engine in self.engines.values():
+                self._cluster.fabric.disconnect_process(engine.loop, is_power_loss)
+                engine.send_kill_signal()
+            self.engines = {}
             self._cluster.fabric.disconnect_process(self.loop, is_power_loss)
             self.loop.kill()
         self._down_count += 1
@@ -91,7 +98,10 @@ class SimulatedCluster:
         """Those of them with a flip in an array. It can follow the result check, so only reading back reveals it."""
         self.hung_hosts = set()
         """The workers whose disks have ever hung."""
-        self._is_verbose = is_verbose
+        self.engine_fault_hosts = set()
+        """The workers of which a fault has ended an engine process."""
+        self._is_verbose, self._engine_counts = is_verbose, scenario.engine_counts
+        self.local_fabric = Fabric(scheduler, 1e-4, scenario.socket_buffer_bytes, lambda *frame: None)
         self.fabric = Fabric(scheduler, scenario.latency_seconds, scenario.socket_buffer_bytes, self._observe_frame)
         self.database = MemoryDatabase(lambda: scheduler.now, self._observe_transaction)
         self.monitor = StorageMonitor(self)
@@ -128,7 +138,9 @@ class SimulatedCluster:
     async def _run_worker(self, machine, network):
         index = int(machine.identity.name)
         network.loop.is_disk_hung = lambda: self.disks[index].state_counts["hung"]
-        machine.service = Worker(self.config, index, network, self.disks[index], machine.get_wall_time)
+        engine_count = self._engine_counts[index % len(self._engine_counts)]
+        engines = EngineOptions(engine_count, functools.partial(SimulatedEngineProcess, self, machine))
+        machine.service = Worker(self.config, index, network, self.disks[index], machine.get_wall_time, engines=engines)
         await machine.service.serve(self.config.worker_addresses[index])
 
     async def _run_coordinator(self, machine, network):

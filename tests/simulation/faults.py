@@ -258,6 +258,24 @@ class FaultInjector:
     def kill_workers(self):
         return self._kill_machines(self._choose_workers())
 
+    def _choose_engines(self):
+        """Return one engine of each of some workers, or of all workers of a group."""
+        machines = self._choose_workers(self._random.choice([None, self._group.size]))
+        machines = [machine for machine in machines if machine.engines]
+        self._cluster.engine_fault_hosts.update(machine.host for machine in machines)
+        return [self._random.choice(list(machine.engines.values())) for machine in machines]
+
+    def kill_engines(self):
+        for engine in (engines := self._choose_engines()):
+            engine.send_kill_signal()
+        yield [engine.loop.name for engine in engines]
+
+    def hang_engines(self):
+        """Only their workers end this fault."""
+        for engine in (engines := self._choose_engines()):
+            engine.loop.pause()
+        yield [engine.loop.name for engine in engines]
+
     def exceed_fault_threshold(self):
         """The workload ends this fault, after it has seen the state `paused`."""
         stop_machines = self._random.choice([self._pause_machines, self._kill_machines])

@@ -227,13 +227,21 @@ def list_leaks(cluster):
     for machine in filter(lambda machine: machine.is_up, cluster.workers):
         if attempts := machine.service._router.attempts:
             leaks.append(f"{machine.host} keeps {[attempt.plan for attempt in attempts.values()]}")
+        supervisors = machine.service._supervisors
+        if machine.service._plans or any(each._attempts for each in supervisors):
+            leaks.append(f"{machine.host} keeps the plans {list(machine.service._plans.values())}")
+        for engine in machine.engines.values():
+            if engine.is_started and not engine.loop.is_killed and engine.service.router.attempts:
+                leaks.append(f"an engine of {machine.host} keeps {len(engine.service.router.attempts)} attempts")
         early_frames = machine.service._router._early.values()
         reserved_bytes = config.worker_memory_budget_bytes // 2 - machine.service._router._early_bytes_left
         if reserved_bytes != sum(each.byte_count for each in early_frames) or any(
             each.expiry.cancelled() or each.expiry.when() < cluster.scheduler.now for each in early_frames
         ):
             leaks.append(f"{machine.host} keeps {reserved_bytes} bytes of early frames that do not expire")
-        if (task_count := len(machine.loop.list_tasks())) > 2 + coordinator_count + worker_count:
+        mesh_count = len(machine.service._engine._meshes)
+        task_limit = 2 + coordinator_count + mesh_count * worker_count + len(supervisors)
+        if (task_count := len(machine.loop.list_tasks())) > task_limit:
             leaks.append(f"{machine.host} has {task_count} tasks")
     for machine in cluster.coordinators:
         context = machine.service._context
@@ -245,5 +253,5 @@ def list_leaks(cluster):
             leaks.append(f"{machine.host} has {task_count} tasks")
     connections = cluster.fabric.connections
     leaks += [f"{each.identity} queues {each.queued_bytes} bytes" for each in connections if each.queued_bytes]
-    pairs = Counter((each.identity, each.peer) for each in connections if not each.remote.is_closed)
+    pairs = Counter((each.identity, each.peer, each.lane) for each in connections if not each.remote.is_closed)
     return leaks + [f"{pair} has {count} connections" for pair, count in pairs.items() if count > 3]

@@ -97,7 +97,7 @@ class SimulatedConnection:
 
     def __init__(self, network, peer):
         self.identity, self.peer, self.loop = network.identity, peer, network.loop
-        self.remote = None
+        self.remote, self.lane = None, 0
         self.is_closed = False
         self.queued_bytes = 0
         self.transfer_counts = TransferCounts()
@@ -217,15 +217,39 @@ class SimulatedConnection:
             self.remote.loop.call_soon(self.remote._write_frames)
 
 
+class _LaneSocket:
+    """A connection whose dialer waits for `accepted`."""
+
+    def __init__(self, connection, accepted):
+        self.connection, self._accepted = connection, accepted
+
+    def answer_dialer(self, set_outcome, outcome):
+        self._accepted.get_loop().call_later(
+            self.connection._fabric.draw_latency(), complete_future, self._accepted, set_outcome, outcome
+        )
+
+    def close(self):
+        self.connection.close()
+        self.answer_dialer(self._accepted.set_result, UnavailableError("connection closed by the peer"))
+
+    def complete_handshake(self):
+        self.answer_dialer(self._accepted.set_result, None)
+
+
 class _Listener:
-    def __init__(self, network, address, on_connection):
+    def __init__(self, network, address, on_connection, on_lane_socket):
+        self._on_lane_socket = on_lane_socket
         self.network, self._address, self._on_connection = network, address, on_connection
 
     def close(self):
         if self.network.fabric.listeners.get(self._address) is self:
             del self.network.fabric.listeners[self._address]
 
-    def accept_connection(self, connection, accepted):
+    def accept_connection(self, connection, accepted, lane):
+        if lane:
+            del self.network.peer_certificates._certificates[connection]  # The process that accepts it enforces them.
+            self._on_lane_socket(lane, _LaneSocket(connection, accepted))
+            return
         if not connection.is_closed:
             self._on_connection(connection)
         client_loop, latency = connection.remote.loop, self.network.fabric.draw_latency()
@@ -243,16 +267,26 @@ class SimulatedNetwork:
         for connection, payload in messages:
             connection.send(header, payload, key, priority)
 
-    async def listen(self, address, on_connection):
-        self.fabric.listeners[address] = listener = _Listener(self, address, on_connection)
+    async def listen(self, address, on_connection, on_lane_socket=None):
+        self.fabric.listeners[address] = listener = _Listener(self, address, on_connection, on_lane_socket)
         return listener
 
-    async def connect(self, address, expected_peer):
+    async def accept(self, lane_socket):
+        connection, certificate = lane_socket.connection, create_certificate(lane_socket.connection.peer)
+        if self.peer_certificates.is_revoked(certificate):
+            lane_socket.close()
+            raise PermissionDeniedError(f"the certificate of {format_host(connection.peer)} is revoked")
+        connection.loop = self.loop
+        self.peer_certificates.add_connection(connection, certificate)
+        lane_socket.complete_handshake()
+        return connection
+
+    async def connect(self, address, expected_peer, lane=0):
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
                 await self._wait_for_route(expected_peer)
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-                return await self._open_connection(address, expected_peer)
+                return await self._open_connection(address, expected_peer, lane)
         except TimeoutError:
             raise UnavailableError(f"cannot connect to {address}: timeout") from None
 
@@ -262,7 +296,7 @@ class SimulatedNetwork:
         while fabric.is_blocked(*hosts) or fabric.is_blocked(*hosts[::-1]):
             await asyncio.sleep(1.0)
 
-    async def _open_connection(self, address, expected_peer):
+    async def _open_connection(self, address, expected_peer, lane):
         if self.loop.is_killed or (listener := self.fabric.listeners.get(address)) is None:
             raise UnavailableError(f"cannot connect to {address}: connection refused")
         for network, peer in ((self, expected_peer), (listener.network, self.identity)):
@@ -270,11 +304,15 @@ class SimulatedNetwork:
                 raise PermissionDeniedError(f"the certificate of {format_host(peer)} is revoked")
         local, remote = SimulatedConnection(self, expected_peer), SimulatedConnection(listener.network, self.identity)
         local.remote, remote.remote = remote, local
+        local.lane = remote.lane = lane
         accepted = self.loop.create_future()
-        remote.loop.call_soon(listener.accept_connection, remote, accepted)
+        remote.loop.call_soon(listener.accept_connection, remote, accepted, lane)
         try:
-            await accepted
+            error = await accepted
         except asyncio.CancelledError:
             local.close()
             raise
+        if error:
+            local.close()
+            raise error
         return local

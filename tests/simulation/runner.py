@@ -68,7 +68,8 @@ class _LogMonitor(logging.Handler):
             )
             is_failed_check = "ProtocolError" in message or "InvalidUploadError" in message
             is_disk_timeout = loop.name in self._cluster.hung_hosts and "failed: TimeoutError" in message
-            is_expected = (expects_failed_checks and is_failed_check) or is_disk_timeout
+            is_engine_fault = loop.name in self._cluster.engine_fault_hosts and record.name.endswith("supervisor")
+            is_expected = (expects_failed_checks and is_failed_check) or is_disk_timeout or is_engine_fault
             if (record.levelno >= logging.ERROR and not is_expected) or is_abandoned_by_pauses:
                 self._cluster.scheduler.report_violation(message)
 
@@ -113,6 +114,7 @@ def _patch_environment(cluster, injector, scenario, seed, mask_monitor):
         use_batch_block_limit(scenario.batch_block_limit, scenario.batch_memory_factor),
         mock.patch.multiple(WorkerAttempt, enter_stage=enter_and_observe, send=send_and_observe),
         mock.patch("coded_kmeans.client.transfer.upload.encode_rows", encode_with_defect),
+        mock.patch("coded_kmeans.coordinator.scheduling.group_memory.MINIMUM_ENGINE_ATTEMPT_BYTES", 0),
         mask_monitor.patch_workers(),
         mock.patch.multiple(logger, handlers=[log_monitor], propagate=False),
     ):

@@ -126,6 +126,8 @@ class Scenario:
     expected_row_count: int | None = None
     batch_memory_factor: float = 1.0
     start_seconds: float = 0.0
+    engine_counts: tuple[int, ...] = (0,)
+    """Repeated over the workers. With engines, every batch, validation and preparation runs in one."""
     other_jobs: tuple["Scenario", ...] = ()
     """They run on the same cluster, at the same time. Their own `cluster` and `faults` are not used."""
 

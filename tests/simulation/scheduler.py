@@ -74,6 +74,8 @@ class ProcessLoop(asyncio.AbstractEventLoop):
         self.is_killed = False
         self.is_disk_hung = lambda: False
         """While it returns True, only the default executor runs functions."""
+        self.children = []
+        """The loops of its engine processes. They are paused and resumed with it."""
         self.resumed_at = scheduler.now
         """The time of the start, or of the end of the last pause."""
         self._scheduler = scheduler
@@ -89,11 +91,15 @@ class ProcessLoop(asyncio.AbstractEventLoop):
 
     def pause(self):
         self._pause_count += 1
+        for child in self.children:
+            child.pause()
 
     def resume(self):
         self._pause_count -= 1
         self.resumed_at = self._scheduler.now
         self._mark_runnable()
+        for child in self.children:
+            child.resume()
 
     def kill(self):
         """Unwind every task now, so that no finalizer runs later. The simulated devices ignore a killed loop."""

@@ -160,8 +160,8 @@ def test_further_batches_start_beside_blocked_ones_up_to_the_memory_limit(monkey
     monkeypatch.setattr(WorkerAttempt, "receive", delay_frame)
     admitted_loads = []
 
-    def record_loads(loads):
-        if (is_admitted := admits_batch(loads)) and batches:
+    def record_loads(loads, lane_count):
+        if (is_admitted := admits_batch(loads, lane_count)) and batches:
             report_time = asyncio.get_running_loop().time() - 2 * HEARTBEAT_SECONDS
             admitted_loads.append((loads, sum(each > report_time for each in release_times.values())))
         return is_admitted
@@ -211,6 +211,7 @@ def test_tasks_that_wait_for_their_inputs_do_not_delay_the_next_batch(monkeypatc
             },
         )
         context.cluster.batch_budget_bytes = context.cluster.worker_memory_budget_bytes = 2**30
+        context.count_lanes.return_value = 0
         driver = group_driver.GroupDriver(context, 0, {"lease": 1})
         driver._tasks = asyncio.get_running_loop()
         for expected_count in (

@@ -14,6 +14,7 @@ from coded_kmeans.api.sites import Site
 from coded_kmeans.coding.group import GroupParameters, choose_groups
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.net.addresses import create_local_route, parse_address
+from coded_kmeans.net.interface import MAXIMUM_LANE
 
 DEFAULT_MEMORY_BUDGET_BYTES = 5 * 2**30
 NEGLIGIBLE_MEMORY_BYTES = 16 * 2**20
@@ -185,6 +186,8 @@ class ServiceConfig(Credentials, frozen=True, kw_only=True):
 
 class WorkerConfig(ServiceConfig, frozen=True, kw_only=True):
     data_directory: Path
+    engine_count: Annotated[int, msgspec.Meta(ge=0, le=MAXIMUM_LANE)] | None = None
+    """The processes that run large attempts. None: as many as the worker's cores and memory allow."""
 
     def create_routes(self, cluster: ClusterConfig) -> dict[str, str]:
         return cluster.create_routes(cluster.worker_addresses, self.index, self.listen_address)

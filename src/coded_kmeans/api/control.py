@@ -50,6 +50,8 @@ class Plan(Message, frozen=True, kw_only=True):
     """Increases with each reconciliation of the metadata."""
     is_urgent: bool = False
     """A task waits for this repair, so its frames precede the backlog of older attempts."""
+    lane: int = 0
+    """The connections that carry the frames. A worker process runs lane 0, and its engines share the others."""
 
     @property
     def rank(self) -> tuple[int, int]:
@@ -187,6 +189,8 @@ class Heartbeat(Message, frozen=True):
     """Its volume is absent, or some files cannot be read. They may return, so its inventory proves no loss."""
     has_unread_records: bool = False
     """Its disk may hold records whose digests it has not sent, so it does not count as having reported."""
+    engine_count: int = 0
+    """The engine processes that it runs, or would start for a plan."""
 
 
 class Reported(Message, frozen=True):

@@ -12,6 +12,7 @@ from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
 from coded_kmeans.coordinator.state.cluster.suspects import SuspectTable
 from coded_kmeans.coordinator.state.view import MetadataView
 from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.planning.engines import choose_lane_count
 
 _build_cached_mask = functools.cache(build_mask)
 
@@ -62,6 +63,13 @@ class Context:
     def read_quorum(self) -> int:
         """2 S + 1 members of a group share one with any Q members, even after S have lost their disks."""
         return 2 * self.cluster.fault_threshold + 1
+
+    def count_lanes(self, group_index: int | None = None) -> int:
+        """Return the lanes besides lane 0 that the group uses, or the most of any group."""
+        if group_index is None:
+            return max(map(self.count_lanes, range(self.cluster.group_count)))
+        links = filter(None, map(self.registry.links.get, self.get_members(group_index)))
+        return choose_lane_count([link.heartbeat.engine_count for link in links], self.cluster.fault_threshold)
 
     def list_usable_workers(self, group_index: int) -> list[int]:
         """Return the members that are responsive and not excluded."""

@@ -4,6 +4,9 @@ After the TLS handshake the client sends its preamble and the server answers wit
 client finishes before the server has verified it, so that answer is also the proof of acceptance.
 
 A worker or coordinator that accepts another one appends a greeting to its answer, and the client replies with its own.
+
+A worker that dials a lane other than 0 sends one byte before the TLS handshake: LANE_FLAG plus the lane. It only
+selects the process that runs the handshake.
 """
 
 import asyncio
@@ -17,7 +20,7 @@ from typing import NamedTuple, Protocol, TypeVar
 from coded_kmeans.errors import PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.net._transport import AlertError, CertificateError, Context, Stream
 from coded_kmeans.net.connection import TlsConnection
-from coded_kmeans.net.interface import Identity
+from coded_kmeans.net.interface import MAXIMUM_LANE, Identity
 from coded_kmeans.net.peer_certificates import PeerCertificate, PeerCertificates
 
 PROTOCOL_VERSION = 6
@@ -29,6 +32,8 @@ GREETING_MAGIC = b"CKMG"
 """Replaces PREAMBLE_MAGIC if a greeting follows. Only a client of the same protocol version gets it."""
 GREETING_LENGTH = struct.Struct("<H")
 GREETING_ROLES = "worker", "coordinator"
+LANE_FLAG = 0x80
+"""The first byte of a TLS record is below this."""
 HANDSHAKE_TIMEOUT_SECONDS = 120.0
 """The limit for each wait on the peer. It allows for thousands of concurrent handshakes on one machine."""
 _RECEIVE_BYTES = 4096
@@ -47,6 +52,16 @@ class _Session(NamedTuple):
     tcp_socket: socket.socket
     stream: Stream
     is_server: bool
+
+
+async def read_lane(tcp_socket: socket.socket) -> int:
+    """Consume the client's request for a lane and return that lane, or return 0. Raise OSError if it sends nothing."""
+    await _wait_until_readable(tcp_socket, HANDSHAKE_TIMEOUT_SECONDS)
+    lane = int.from_bytes(tcp_socket.recv(1, socket.MSG_PEEK)) - LANE_FLAG
+    if not 0 < lane <= MAXIMUM_LANE:
+        return 0
+    tcp_socket.recv(1)
+    return lane
 
 
 async def establish_connection(

@@ -12,6 +12,8 @@ Buffer: TypeAlias = bytes | bytearray | memoryview
 
 MAXIMUM_HEADER_BYTES = 16 * 2**20
 MAXIMUM_PAYLOAD_BYTES = 256 * 2**20
+MAXIMUM_LANE = 16
+"""Two workers have separate connections for each lane in use, so that separate processes can serve them."""
 MAXIMUM_CONNECTION_BYTES = 2**38
 """A connection closes before it sends more than this under one key: RFC 8446 (5.5) allows 2**38.5 for AES-GCM."""
 
@@ -60,6 +62,15 @@ class Connection(Protocol):
         """Close at once, dropping queued frames."""
 
 
+class LaneSocket(Protocol):
+    """An accepted socket whose peer has asked for a lane. It has had no handshake, so another process can take it."""
+
+    def close(self) -> None: ...
+
+
+LaneHandler: TypeAlias = Callable[[int, LaneSocket], None]
+
+
 class Listener(Protocol):
     def close(self) -> None: ...
 
@@ -70,10 +81,18 @@ class Network(Protocol):
     @property
     def peer_certificates(self) -> PeerCertificates: ...
 
-    async def listen(self, address: str, on_connection: Callable[[Connection], None]) -> Listener:
-        """Accept peers of this cluster. `on_connection` must call `start` or `close`."""
+    async def listen(
+        self, address: str, on_connection: Callable[[Connection], None], on_lane_socket: LaneHandler | None = None
+    ) -> Listener:
+        """Accept peers of this cluster. `on_connection` must call `start` or `close`.
 
-    async def connect(self, address: str, expected_peer: Identity) -> Connection:
+        The peers that ask for a lane other than 0 go to `on_lane_socket`, which owns the socket.
+        """
+
+    async def accept(self, lane_socket: LaneSocket) -> Connection:
+        """Run the server's handshake. On failure, close `lane_socket` and raise CodedKMeansError."""
+
+    async def connect(self, address: str, expected_peer: Identity, lane: int = 0) -> Connection:
         """Raise UnavailableError if nobody answers.
 
         Raise PermissionDeniedError if the certificate is revoked or is not that of `expected_peer`.

@@ -95,7 +95,7 @@ class _Peer:
 
 
 class Mesh:
-    """One worker's connections. `on_frame` receives the sender's index, the header and the payload.
+    """One worker's connections of `lane`. `on_frame` receives the sender's index, the header and the payload.
 
     `on_connected` is called when a new connection leaves no peer that needs one.
     """
@@ -107,8 +107,9 @@ class Mesh:
         addresses: Sequence[str],
         on_frame: Callable[[int, bytes, Buffer], None],
         on_connected: Callable[[], None] = lambda: None,
+        lane: int = 0,
     ) -> None:
-        self._network = network
+        self._network, self._lane = network, lane
         self._own_index = own_index
         self._addresses = addresses
         self._on_frame = on_frame
@@ -259,7 +260,7 @@ class Mesh:
                 return
             try:
                 connection = await self._network.connect(
-                    self._addresses[peer.index], Identity("worker", str(peer.index))
+                    self._addresses[peer.index], Identity("worker", str(peer.index)), self._lane
                 )
             except UnavailableError as error:
                 logger.debug("%s", error)

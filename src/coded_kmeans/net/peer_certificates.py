@@ -69,6 +69,9 @@ class PeerCertificates:
                 if self.is_revoked(certificate):
                     connection.close()
 
+    def list_revocation_ids(self) -> list[str]:
+        return sorted(self._revocation_ids)
+
     def is_revoked(self, certificate: PeerCertificate) -> bool:
         return not self._revocation_ids.isdisjoint(certificate.revocation_ids)
 

@@ -14,8 +14,8 @@ from coded_kmeans.errors import CodedKMeansError, InvalidInputError, Unavailable
 from coded_kmeans.net._transport import Context
 from coded_kmeans.net.addresses import NO_ROUTES, Routes, create_server_socket, parse_address, route_address
 from coded_kmeans.net.connection import TlsConnection, send_hop
-from coded_kmeans.net.handshake import GreetingHandler, establish_connection
-from coded_kmeans.net.interface import Buffer, Connection, Identity, Listener
+from coded_kmeans.net.handshake import LANE_FLAG, GreetingHandler, establish_connection, read_lane
+from coded_kmeans.net.interface import Buffer, Connection, Identity, LaneHandler, LaneSocket, Listener
 from coded_kmeans.net.peer_certificates import PeerCertificates
 from coded_kmeans.net.resolver import resolve_host
 
@@ -95,15 +95,35 @@ class TlsNetwork:
             raise CodedKMeansError(f"{error} in this host's OpenSSL configuration; add one to Ciphersuites") from error
         self.peer_certificates = PeerCertificates()
 
-    async def listen(self, address: str, on_connection: Callable[[Connection], None]) -> Listener:
+    async def listen(
+        self, address: str, on_connection: Callable[[Connection], None], on_lane_socket: LaneHandler | None = None
+    ) -> Listener:
         try:
             _, (host, port, *_) = (await _resolve_address(address))[0]
             server_socket = create_server_socket(host, port)
         except OSError as error:
             raise CodedKMeansError(f"cannot listen on {address}: {error}") from error
-        return _TlsListener(server_socket, self._context, self.peer_certificates, self._greeting_handler, on_connection)
+        return _TlsListener(server_socket, self, on_connection, on_lane_socket)
 
-    async def connect(self, address: str, expected_peer: Identity) -> Connection:
+    async def accept(self, lane_socket: LaneSocket) -> Connection:
+        tcp_socket, address = cast(socket.socket, lane_socket), "a disconnected or local peer"
+        with contextlib.suppress(OSError, ValueError):
+            host, port, *_ = tcp_socket.getpeername()
+            address = f"{host}:{port}"
+        return await self._establish_connection(tcp_socket, address, None)
+
+    async def connect_socket(self, peer_socket: socket.socket, address: str, expected_peer: Identity) -> Connection:
+        """Run the client's handshake on the connected, non-blocking `peer_socket`. `address` is for error messages."""
+        return await self._establish_connection(peer_socket, address, expected_peer)
+
+    async def _establish_connection(
+        self, peer_socket: socket.socket, address: str, peer: Identity | None
+    ) -> Connection:
+        return await establish_connection(
+            peer_socket, self._context, address, peer, self.peer_certificates, self._greeting_handler
+        )
+
+    async def connect(self, address: str, expected_peer: Identity, lane: int = 0) -> Connection:
         address = route_address(address, self._routes)
         proxy = self._select_proxy(*parse_address(address))
         route = f"{address} through proxy {proxy.address}" if proxy else address
@@ -114,9 +134,10 @@ class TlsNetwork:
             raise UnavailableError(
                 f"cannot connect to {expected_peer.role} {expected_peer.name} at {route}: {reason}"
             ) from error
-        return await establish_connection(
-            tcp_socket, self._context, route, expected_peer, self.peer_certificates, self._greeting_handler
-        )
+        if lane:
+            with contextlib.suppress(OSError):  # The handshake then fails too.
+                tcp_socket.send(bytes([LANE_FLAG + lane]))
+        return await self.connect_socket(tcp_socket, route, expected_peer)
 
     def send_hop(
         self, header: bytes, messages: Sequence[tuple[Connection, Buffer]], key: bytes | None, priority: int
@@ -128,16 +149,12 @@ class _TlsListener:
     def __init__(
         self,
         server_socket: socket.socket,
-        context: Context,
-        certificates: PeerCertificates,
-        greeting_handler: GreetingHandler | None,
+        network: TlsNetwork,
         on_connection: Callable[[Connection], None],
+        on_lane_socket: LaneHandler | None,
     ) -> None:
-        self._socket = server_socket
-        self._context = context
-        self._certificates = certificates
-        self._greeting_handler = greeting_handler
-        self._on_connection = on_connection
+        self._socket, self._network = server_socket, network
+        self._on_connection, self._on_lane_socket = on_connection, on_lane_socket
         self._loop = asyncio.get_running_loop()
         self._handshakes: set[asyncio.Task[None]] = set()
         self._is_closed = False
@@ -176,9 +193,14 @@ class _TlsListener:
 
     async def _accept_connection(self, tcp_socket: socket.socket, address: str) -> None:
         try:
-            connection = await establish_connection(
-                tcp_socket, self._context, address, None, self._certificates, self._greeting_handler
-            )
+            if self._on_lane_socket and (lane := await read_lane(tcp_socket)):
+                self._on_lane_socket(lane, tcp_socket)
+                return
+        except OSError:
+            tcp_socket.close()
+            return
+        try:
+            connection = await self._network._establish_connection(tcp_socket, address, None)
         except CodedKMeansError as error:
             logger.log(logging.DEBUG if isinstance(error, UnavailableError) else logging.WARNING, "%s", error)
             return

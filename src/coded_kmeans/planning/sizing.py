@@ -16,6 +16,7 @@ from coded_kmeans.lloyd.release import ReleaseRule
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.mpc.slices.agreement import count_epoch_slices
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
+from coded_kmeans.planning.engines import ENGINE_MEMORY_BYTES
 from coded_kmeans.planning.programs import build_program
 
 BATCHES_IN_FLIGHT = 3
@@ -89,9 +90,18 @@ def _choose_block_limit(predict_cost: Callable[[int], Cost], memory_bytes: float
     return block_count
 
 
-def compute_attempt_memory_limit(budget_bytes: int) -> int:
+def compute_attempt_memory_limit(budget_bytes: int, lane_count: int = 0) -> int:
     """Return the bytes of one worker that the attempts of a group may reserve together."""
-    return max(budget_bytes - RESERVED_MEMORY_BYTES, min(budget_bytes, MINIMUM_ATTEMPT_MEMORY_BYTES))
+    reserved_bytes = RESERVED_MEMORY_BYTES + lane_count * ENGINE_MEMORY_BYTES
+    return max(budget_bytes - reserved_bytes, min(budget_bytes, MINIMUM_ATTEMPT_MEMORY_BYTES))
+
+
+def _scale_budget(budget_bytes: int, lane_count: int) -> int:
+    """Return the budget whose batches are such that one per lane, and a further one, fit `budget_bytes`."""
+    if not lane_count:
+        return budget_bytes
+    batch_bytes = compute_attempt_memory_limit(budget_bytes, lane_count) // max(lane_count + 1, BATCHES_IN_FLIGHT)
+    return min(RESERVED_MEMORY_BYTES + BATCHES_IN_FLIGHT * batch_bytes, budget_bytes)
 
 
 def _compute_peak_memory_limit(budget_bytes: int) -> float:
@@ -118,9 +128,9 @@ def _round_block_limit(layout: ShareLayout, block_limit: int) -> int:
     return slice_count * (period_count * period_unit_count // parameters.cluster_count) or block_limit
 
 
-def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) -> int:
+def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters, lane_count: int = 0) -> int:
     """Return the most blocks in one batch. BATCHES_IN_FLIGHT of them leave the reserve, their extra pads included."""
-    layout, budget_bytes = ShareLayout(cluster.group, parameters), cluster.batch_budget_bytes
+    layout, budget_bytes = ShareLayout(cluster.group, parameters), _scale_budget(cluster.batch_budget_bytes, lane_count)
     predict_cost, peak_limit = functools.partial(predict_batch_cost, layout), _compute_peak_memory_limit(budget_bytes)
     block_limit = _round_block_limit(layout, _choose_block_limit(predict_cost, choose_batch_memory_bytes(budget_bytes)))
     while block_limit > 1:
@@ -173,10 +183,15 @@ def count_batches(block_count: int, largest_segment_block_count: int, block_limi
     return -(-block_count // (block_limit - largest_segment_block_count + 1))
 
 
-def choose_batch_sizes(block_counts: list[int], block_limit: int) -> tuple[int, ...]:
-    """Return the segment counts of consecutive batches of similar size, none above `block_limit` blocks."""
+def choose_batch_sizes(block_counts: list[int], block_limit: int, lane_count: int = 0) -> tuple[int, ...]:
+    """Return the segment counts of consecutive batches of similar size, none above `block_limit` blocks.
+
+    Each of `lane_count` lanes gets equally many, unless that would take them below a quarter of the limit.
+    """
     if not (block_count := sum(block_counts)):
         return ()
     batch_count = count_batches(block_count, max(block_counts), block_limit)
+    if lane_count:
+        batch_count = max(min(batch_count + -batch_count % lane_count, 4 * block_count // block_limit), batch_count)
     starts = itertools.accumulate(block_counts[:-1], initial=0)
     return tuple(Counter(min(start * batch_count // block_count, batch_count - 1) for start in starts).values())

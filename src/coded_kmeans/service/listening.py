@@ -4,12 +4,15 @@ import contextlib
 import weakref
 from collections.abc import AsyncIterator, Callable
 
-from coded_kmeans.net.interface import Connection, Network
+from coded_kmeans.net.interface import Connection, LaneHandler, Network
 
 
 @contextlib.asynccontextmanager
 async def accept_connections(
-    network: Network, address: str, on_connection: Callable[[Connection], None]
+    network: Network,
+    address: str,
+    on_connection: Callable[[Connection], None],
+    on_lane_socket: LaneHandler | None = None,
 ) -> AsyncIterator[None]:
     """Listen on `address`, and close the accepted connections on exit, so that clients retry their requests.
 
@@ -21,7 +24,7 @@ async def accept_connections(
         connections[connection] = None
         on_connection(connection)
 
-    listener = await network.listen(address, accept_connection)
+    listener = await network.listen(address, accept_connection, on_lane_socket)
     try:
         yield
     finally:

@@ -8,7 +8,7 @@ import itertools
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
 import msgspec
 import numpy as np
@@ -55,7 +55,6 @@ from coded_kmeans.net.diagnostics import describe_exception
 from coded_kmeans.net.mesh import Mesh
 from coded_kmeans.planning.programs import build_program, clear_caches
 from coded_kmeans.worker.pair_keys import PairKeys
-from coded_kmeans.worker.shares import ShareStore
 
 Result = TypeVar("Result")
 
@@ -73,6 +72,24 @@ def _is_part_of_update(task: Task) -> bool:
     return isinstance(task, UpdateTask) or (isinstance(task, TransferTask) and task.parts[0].kind != "rows")
 
 
+class AttemptStore(Protocol):
+    """The methods of `ShareStore` that an attempt uses."""
+
+    async def read(self, name: str) -> memoryview | None: ...
+
+    async def read_objects(
+        self, names: Sequence[str], is_required: bool, on_progress: Callable[[], None]
+    ) -> list[memoryview | None]: ...
+
+    async def take_masks(
+        self, names: Sequence[str], on_progress: Callable[[], None]
+    ) -> dict[str, memoryview] | None: ...
+
+    async def write(self, name: str, data: Payload) -> None: ...
+
+    async def delete(self, names: list[str]) -> None: ...
+
+
 class WorkerAttempt:
     """Implements `Channel`. It runs from construction until `end`, since slower workers still need it as a king."""
 
@@ -83,7 +100,7 @@ class WorkerAttempt:
         position: int,
         mesh: Mesh,
         keys: PairKeys,
-        store: ShareStore,
+        store: AttemptStore,
         notify: Callable[[WorkerMessage], None],
         stages: defaultdict[str, StageMetrics],
         step_order: StepOrder,

@@ -84,9 +84,12 @@ async def release_free_memory() -> None:
     await asyncio.to_thread(_release_blocks, blocks)
 
 
-async def manage_heap(get_sent_bytes: Callable[[], int], budget_bytes: int) -> None:
+async def manage_heap(
+    get_sent_bytes: Callable[[], int], budget_bytes: int, get_other_bytes: Callable[[], int] = lambda: 0
+) -> None:
     """Release free memory near `budget_bytes`, and once the worker has sent nothing for IDLE_SECONDS.
 
+    `get_other_bytes` returns the resident size of the worker's other processes, which counts against the same budget.
     Idle time is counted in polls, so it excludes a pause of the process: a resumed worker needs its pages at once.
     """
     if not retain_heap():
@@ -95,11 +98,11 @@ async def manage_heap(get_sent_bytes: Callable[[], int], budget_bytes: int) -> N
     sent_bytes, released_bytes, released_at, idle_seconds = get_sent_bytes(), 0, time.monotonic(), 0.0
     while True:
         await asyncio.sleep(POLL_SECONDS)
-        now, resident_bytes = time.monotonic(), read_resident_bytes()
+        now, resident_bytes = time.monotonic(), read_resident_bytes() + get_other_bytes()
         idle_seconds = 0.0 if sent_bytes != (sent_bytes := get_sent_bytes()) else idle_seconds + POLL_SECONDS
         has_grown = resident_bytes > released_bytes + GROWTH_BUDGET_FRACTION * budget_bytes
         is_near_budget = resident_bytes > RELEASE_BUDGET_FRACTION * budget_bytes
         is_idle = idle_seconds > IDLE_SECONDS
         if is_idle or (is_near_budget and (has_grown or now > released_at + RELEASE_PERIOD_SECONDS)):
             await release_free_memory()
-            released_at, released_bytes, idle_seconds = time.monotonic(), read_resident_bytes(), 0.0
+            released_at, released_bytes, idle_seconds = time.monotonic(), read_resident_bytes() + get_other_bytes(), 0.0

@@ -1,20 +1,31 @@
 """The worker process."""
 
 import asyncio
+import functools
 from pathlib import Path
 
 from coded_kmeans.api.config import WorkerConfig, load_config
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.tls import TlsNetwork
+from coded_kmeans.planning.engines import choose_engine_count
 from coded_kmeans.service.configuration_file import load_cluster
 from coded_kmeans.service.configuration_guard import ConfigurationGuard
 from coded_kmeans.service.process import run_service, start_monitoring
 from coded_kmeans.storage.mounts import check_mount_point
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.worker.earlier_records import collect_evidence
-from coded_kmeans.worker.heap import manage_heap
-from coded_kmeans.worker.service import Worker
+from coded_kmeans.worker.engine_process import ChildProcess
+from coded_kmeans.worker.heap import manage_heap, read_resident_bytes
+from coded_kmeans.worker.host_resources import count_usable_cores, count_usable_memory_bytes
+from coded_kmeans.worker.service import EngineOptions, Worker
 from coded_kmeans.worker.shares import get_reserve_fraction
+
+
+def _choose_default_engine_count(config_path: Path, budget_bytes: int) -> int:
+    """The workers of one cluster directory or bundle run on one host, and divide its cores and memory."""
+    worker_count = max(len(list(config_path.absolute().parent.parent.glob("*/config.toml"))), 1)
+    memory_bytes = min(budget_bytes, count_usable_memory_bytes() // worker_count)
+    return choose_engine_count(count_usable_cores() / worker_count, memory_bytes)
 
 
 def run_worker(config_path: Path) -> None:
@@ -50,9 +61,15 @@ def run_worker(config_path: Path) -> None:
         )
 
     async def serve() -> None:
-        worker = Worker(cluster, config.index, network, objects, get_sharing_count=count_sharing_members)
+        budget_bytes, engine_count = cluster.worker_memory_budget_bytes, config.engine_count
+        if engine_count is None:
+            engine_count = _choose_default_engine_count(config_path, budget_bytes)
+        engines = EngineOptions(engine_count, functools.partial(ChildProcess, config, network), read_resident_bytes)
+        worker = Worker(
+            cluster, config.index, network, objects, get_sharing_count=count_sharing_members, engines=engines
+        )
         async with start_monitoring(config, network, worker):
-            heap_task = manage_heap(worker.get_sent_bytes, cluster.worker_memory_budget_bytes)
+            heap_task = manage_heap(worker.get_sent_bytes, budget_bytes, worker.get_engine_resident_bytes)
             await asyncio.gather(heap_task, guard.run_service(worker.serve(config.listen_address)))
 
     run_service(f"worker {config.index}", serve)

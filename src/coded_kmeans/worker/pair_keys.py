@@ -18,15 +18,18 @@ def _compute_mac(key: bytes, message: bytes) -> bytes:
 
 
 class PairKeys:
-    """A key frame's header is the dealer's incarnation followed by the receiver's. Keys exist only in memory."""
+    """A key frame's header is the dealer's incarnation followed by the receiver's. Keys exist only in memory.
 
-    def __init__(self) -> None:
-        self._secret = secrets.token_bytes(SEED_BYTES)
+    A worker's engines get its `secret`. A receiver's key for an incarnation then stays valid when one restarts.
+    """
+
+    def __init__(self, secret: bytes | None = None) -> None:
+        self.secret = secret or secrets.token_bytes(SEED_BYTES)
         self._received: defaultdict[int, dict[bytes, bytes]] = defaultdict(dict)
 
     def _compute_key(self, plan: Plan, dealer: int, receiver: int) -> bytes:
         pair = plan.incarnations[dealer] + plan.incarnations[receiver]
-        return _compute_mac(self._secret, plan.workers[receiver].to_bytes(4) + pair)
+        return _compute_mac(self.secret, plan.workers[receiver].to_bytes(4) + pair)
 
     def send_keys(self, mesh: Mesh, plan: Plan, position: int, group_size: int) -> None:
         """Send its key to each member of the dealing group. Every attempt repeats it, since a frame may be lost."""

@@ -45,6 +45,7 @@ from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
 from coded_kmeans.lloyd.commitment import has_commitment
 from coded_kmeans.net.interface import Buffer, Identity
+from coded_kmeans.worker.engine_messages import ProcessUsage
 from coded_kmeans.worker.shares import ShareStore
 
 MAXIMUM_STAGED_COUNT = 2**14
@@ -67,8 +68,10 @@ class RequestHandler:
         store: ShareStore,
         stages: dict[str, StageMetrics],
         get_sent_bytes: Callable[[], int],
+        get_engine_usage: Callable[[], ProcessUsage] = ProcessUsage,
     ) -> None:
         self._cluster, self._store, self._stages, self._get_sent_bytes = cluster, store, stages, get_sent_bytes
+        self._get_engine_usage = get_engine_usage
         self._log_first_read = functools.lru_cache(LOGGED_READ_CACHE_SIZE)(_log_read)
 
     async def handle_request(self, peer: Identity, request: WorkerRequest, payload: Buffer) -> tuple[Message, Buffer]:
@@ -89,7 +92,7 @@ class RequestHandler:
                     raise UnavailableError("the worker has not stored every revocation")
                 return Done(), b""
             case "admin", GetMetrics():
-                return await asyncio.to_thread(self._measure_process), b""
+                return await asyncio.to_thread(self._measure_process, self._get_sent_bytes()), b""
             case "holder", StoreShare(kind="centers"):
                 raise PermissionDeniedError(
                     f"holder {peer.name!r} may not create a job; use the profile of the administrator"
@@ -182,12 +185,13 @@ class RequestHandler:
                 labels |= dict(zip(names, np.split(bits, np.cumsum(batch.block_counts[:-1]), axis=1), strict=True))
         return np.concatenate([labels[name] for name in segment_names], axis=1).tobytes()
 
-    def _measure_process(self) -> WorkerMetrics:
+    def _measure_process(self, sent_bytes: int) -> WorkerMetrics:
+        engine_usage = self._get_engine_usage()
         return WorkerMetrics(
-            cpu_seconds=time.process_time(),
-            peak_memory_bytes=resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024,
+            cpu_seconds=time.process_time() + engine_usage.cpu_seconds,
+            peak_memory_bytes=resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024 + engine_usage.resident_bytes,
             open_file_count=psutil.Process().num_fds(),
-            sent_bytes=self._get_sent_bytes(),
+            sent_bytes=sent_bytes,
             stages=dict(self._stages),
             started_at=_STARTED_AT,
         )

@@ -21,9 +21,9 @@ class _EarlyFrames:
 
 
 class FrameRouter:
-    def __init__(self, early_byte_limit: int) -> None:
+    def __init__(self, early_byte_limit: int, keys: PairKeys | None = None) -> None:
         self.attempts: dict[bytes, WorkerAttempt] = {}
-        self.keys = PairKeys()
+        self.keys = keys or PairKeys()
         self._early: dict[bytes, _EarlyFrames] = {}
         self._early_bytes_left = early_byte_limit
         self._ended: dict[bytes, None] = {}

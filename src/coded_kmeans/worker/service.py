@@ -8,6 +8,7 @@ import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import msgspec
 
@@ -40,14 +41,14 @@ from coded_kmeans.api.records import is_record_name, list_revocation_ids
 from coded_kmeans.api.worker_requests import StageMetrics, WorkerRequest
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
-from coded_kmeans.mpc.runtime.step_order import StepOrder
-from coded_kmeans.net.interface import Buffer, Connection, Identity, Network
-from coded_kmeans.net.mesh import Mesh
+from coded_kmeans.net.interface import Buffer, Connection, Identity, LaneSocket, Network
 from coded_kmeans.net.rpc import serve_requests
 from coded_kmeans.service.listening import accept_connections
 from coded_kmeans.service.monitoring import Sample
 from coded_kmeans.storage.objects import ObjectStore
-from coded_kmeans.worker.attempt import WorkerAttempt
+from coded_kmeans.worker.engine import Engine, compute_early_byte_limit
+from coded_kmeans.worker.engine_messages import Configure, ProcessUsage
+from coded_kmeans.worker.engine_supervisor import EngineContext, EngineProcess, EngineSupervisor
 from coded_kmeans.worker.records import RecordStore
 from coded_kmeans.worker.requests import RequestHandler
 from coded_kmeans.worker.router import FrameRouter
@@ -57,8 +58,6 @@ INVENTORY_CHUNK_SIZE = 10_000
 MAXIMUM_BACKLOG_BYTES = 64 * 2**20
 """A connection to a coordinator that has stopped reading is closed at this backlog."""
 MAXIMUM_RECONNECT_SECONDS = 1.0
-PEER_BACKLOG_BYTES = 8 * 2**20
-"""About the socket buffers of one connection. A resumed worker may read all of them before it reads a plan."""
 
 _decoder: msgspec.msgpack.Decoder[CoordinatorMessage] = msgspec.msgpack.Decoder(CoordinatorMessage)
 logger = logging.getLogger(__name__)
@@ -82,6 +81,13 @@ class _CoordinatorLink:
             self.connection.close()
 
 
+class EngineOptions(NamedTuple):
+    engine_count: int
+    start_process: Callable[[int], EngineProcess]
+    read_resident_bytes: Callable[[], int] = lambda: 0
+    """Of the worker process alone."""
+
+
 class Worker:
     def __init__(
         self,
@@ -91,6 +97,7 @@ class Worker:
         objects: ObjectStore,
         get_time: Callable[[], float] = time.time,
         get_sharing_count: Callable[[], int] = lambda: 1,
+        engines: EngineOptions | None = None,
     ) -> None:
         self._get_sharing_count = get_sharing_count
         self._cluster, self._index, self._network, self._get_time = cluster, index, network, get_time
@@ -102,28 +109,62 @@ class Worker:
         self._records = RecordStore(self._store, self._broadcast_message)
         network.peer_certificates.add_revocations(list_revocation_ids(self._store.names))
         self._link_errors: dict[int, str] = {}
-        self._router = FrameRouter(
-            max(cluster.worker_memory_budget_bytes // 2, cluster.group_size * PEER_BACKLOG_BYTES)
-        )
-        self._mesh = Mesh(network, index, cluster.worker_addresses, self._router.route_frame, self._broadcast_heartbeat)
-        self._handler = RequestHandler(cluster, self._store, self._stages, self.get_sent_bytes)
-        self._step_order = StepOrder()
+        self._plans: dict[bytes, Plan] = {}
+        """Of the running attempts of all engines."""
+        self._router = FrameRouter(compute_early_byte_limit(cluster))
+        self._engine = Engine(cluster, index, network, self._router, self._stages, self._broadcast_heartbeat)
+        self._mesh = self._engine.get_mesh(0)
+        self._supervisors = self._create_supervisors(engines) if engines else []
+        self._peak_engine_bytes = 0
+        self._handler = RequestHandler(cluster, self._store, self._stages, self.get_sent_bytes, self._get_engine_usage)
         self._tasks = asyncio.TaskGroup()
         self._digest_tasks: set[asyncio.Task[None]] = set()
 
+    def _create_supervisors(self, options: EngineOptions) -> list[EngineSupervisor]:
+        def measure_resident_bytes() -> int:
+            self._peak_engine_bytes = max(self._peak_engine_bytes, self.get_engine_resident_bytes())
+            return options.read_resident_bytes() + self.get_engine_resident_bytes()
+
+        context = EngineContext(
+            Configure(self._cluster, self._index, options.engine_count),
+            self._router.keys.secret,
+            self._store,
+            options.start_process,
+            self._stages,
+            measure_resident_bytes,
+            self._network.peer_certificates.list_revocation_ids,
+        )
+        return [EngineSupervisor(index, context) for index in range(options.engine_count)]
+
     def get_sent_bytes(self) -> int:
-        return self._mesh.sent_bytes
+        return self._engine.sent_bytes + sum(each.sent_bytes for each in self._supervisors)
+
+    def get_engine_resident_bytes(self) -> int:
+        return sum(each.resident_bytes for each in self._supervisors)
+
+    def _get_engine_usage(self) -> ProcessUsage:
+        """Return the total CPU time and the peak resident size of the engine processes together."""
+        return ProcessUsage(sum(each.cpu_seconds for each in self._supervisors), self._peak_engine_bytes)
+
+    def _get_engine(self, lane: int) -> Engine | EngineSupervisor:
+        if lane and self._supervisors:
+            supervisor = self._supervisors[(lane - 1) % len(self._supervisors)]
+            return supervisor if supervisor.is_usable else self._engine
+        return self._engine
 
     async def serve(self, listen_address: str) -> None:
         """Run until cancelled."""
+        listener = accept_connections(self._network, listen_address, self._accept_connection, self._accept_socket)
         try:
-            async with accept_connections(self._network, listen_address, self._accept_connection), self._tasks:
+            async with listener, self._tasks:
                 await self._records.load_digests(self._records.list_unread_names(self._store.names))
                 self._tasks.create_task(self._store.scan_forever())
+                for supervisor in self._supervisors:
+                    self._tasks.create_task(supervisor.supervise_processes())
                 for index in range(len(self._cluster.coordinator_addresses)):
                     self._tasks.create_task(self._follow_coordinator(index))
         finally:
-            self._mesh.close()
+            self._engine.close()
 
     async def check_health(self) -> None:
         if not self._links:
@@ -132,7 +173,9 @@ class Worker:
     def collect_samples(self) -> Iterator[Sample]:
         yield Sample("connected_coordinators", len(self._links))
         yield Sample("connected_peers", len(self._mesh.get_connected_peers()))
-        yield Sample("active_attempts", len(self._router.attempts))
+        yield Sample("active_attempts", len(self._plans))
+        yield Sample("running_engines", sum(each.is_running for each in self._supervisors))
+        yield Sample("engine_failures_total", sum(each.failure_count for each in self._supervisors))
         yield Sample("stored_objects", len(self._store.names))
         yield Sample("free_disk_bytes", self._store.free_bytes)
         yield Sample("stored_mask_bytes", self._store.mask_bytes)
@@ -146,6 +189,15 @@ class Worker:
         else:
             serve_requests(connection, WorkerRequest, self._handler.handle_request)
 
+    def _accept_socket(self, lane: int, lane_socket: LaneSocket) -> None:
+        self._get_engine(lane).accept_socket(lane, lane_socket)
+
+    def _add_revocations(self, names: list[str]) -> None:
+        if revocation_ids := list(list_revocation_ids(names)):
+            self._network.peer_certificates.add_revocations(revocation_ids)
+            for supervisor in self._supervisors:
+                supervisor.add_revocations(revocation_ids)
+
     def _broadcast_message(self, message: WorkerMessage) -> None:
         for link in self._links:
             link.send(message)
@@ -155,7 +207,7 @@ class Worker:
         if change.removed and (self._store.has_unreadable_objects or any(map(is_mask_name, change.removed))):
             self._broadcast_heartbeat()
         self._broadcast_message(change)
-        self._network.peer_certificates.add_revocations(list_revocation_ids(change.added))
+        self._add_revocations(change.added)
         self._records.remove_digests(change.removed)
         if names := self._records.list_unread_names(change.added):
             self._digest_tasks.add(task := self._tasks.create_task(self._records.load_digests(names)))
@@ -165,11 +217,10 @@ class Worker:
 
     def _send_heartbeat(self, link: _CoordinatorLink) -> None:
         peers = encode_mask(build_mask(self._mesh.get_connected_peers()))
-        attempts = self._get_attempts(link)
-        progress = {attempt.plan.attempt_id: attempt.measure_progress() for attempt in attempts}
-        for attempt in attempts:
-            attempt.session.poll_blocked_hops()
-        written_bytes = self._mesh.poll_written_bytes() if attempts else 0
+        attempt_ids = self._list_attempt_ids(link)
+        attempts = self._engine.poll_attempts(attempt_ids)
+        for supervisor in self._supervisors:
+            attempts |= supervisor.poll_attempts(attempt_ids)
         store, now = self._store, self._get_time()
         # The workers of one file system divide its free space, apart from what admission leaves unused.
         shared_bytes = max(store.free_bytes - store.mask_bytes - RESERVED_DISK_BYTES, 0)
@@ -178,18 +229,19 @@ class Worker:
                 link.incarnation,
                 store.free_bytes - shared_bytes + shared_bytes // self._get_sharing_count(),
                 peers,
-                progress,
+                {attempt_id: each.progress for attempt_id, each in attempts.items()},
                 now,
                 store.free_mask_bytes,
                 write_error=store.write_error,
                 has_unreadable_objects=store.has_unreadable_objects,
                 has_unread_records=store.has_unreadable_records or bool(self._digest_tasks),
                 monotonic_time=asyncio.get_running_loop().time(),
-                highest_rank=max((each.plan.rank for each in self._router.attempts.values()), default=(0, 0)),
-                local_progress={attempt.plan.attempt_id: attempt.local_progress for attempt in attempts},
+                highest_rank=max((plan.rank for plan in self._plans.values()), default=(0, 0)),
+                local_progress={attempt_id: each.local_progress for attempt_id, each in attempts.items()},
                 transmitting_attempts=tuple(
-                    each.plan.attempt_id for each in attempts if each.poll_is_transmitting(written_bytes)
+                    attempt_id for attempt_id, each in attempts.items() if each.is_transmitting
                 ),
+                engine_count=sum(each.is_usable for each in self._supervisors),
             )
         )
 
@@ -227,12 +279,15 @@ class Worker:
         finally:
             self._links.remove(link)
             link.connection.close()
-            for attempt in self._get_attempts(link):
-                self._router.end_attempt(attempt.plan.attempt_id)
+            for attempt_id in self._list_attempt_ids(link):
+                self._end_attempt(attempt_id)
 
-    def _get_attempts(self, link: _CoordinatorLink) -> list[WorkerAttempt]:
-        attempts = self._router.attempts.values()
-        return [each for each in attempts if link.has_incarnation(each.plan.incarnations[each.session.position])]
+    def _list_attempt_ids(self, link: _CoordinatorLink) -> list[bytes]:
+        return [
+            attempt_id
+            for attempt_id, plan in self._plans.items()
+            if link.has_incarnation(plan.incarnations[plan.workers.index(self._index)])
+        ]
 
     def _handle_message(self, link: _CoordinatorLink, header: bytes, payload: Buffer) -> None:
         match message := _decoder.decode(header):
@@ -242,16 +297,16 @@ class Worker:
                 link.adopted_incarnation = plan.incarnations[plan.workers.index(self._index)]
                 self._start_attempt(link, plan)
             case Decided():
-                if attempt := self._router.attempts.get(message.attempt_id):
-                    attempt.session.add_decision(message.decision)
+                if running_plan := self._plans.get(message.attempt_id):
+                    self._get_engine(running_plan.lane).add_decision(message)
             case EndAttempt():
-                self._router.end_attempt(message.attempt_id)
+                self._end_attempt(message.attempt_id)
             case ConnectPeers():
                 self._mesh.maintain(message.worker_indexes)
             case StoreRecord() if is_record_name(message.name):
                 operation = self._records.store_record(message, payload, lambda: link.digest_message_count)
                 self._tasks.create_task(_log_disk_error(operation))
-                self._network.peer_certificates.add_revocations(list_revocation_ids([message.name]))
+                self._add_revocations([message.name])
             case StoreAuditEntries(entries):
                 self._tasks.create_task(_log_disk_error(self._records.audit.store_pending_entries(entries)))
             case MergeAuditSegment():
@@ -273,30 +328,29 @@ class Worker:
             link.send(RecordContent(name))
 
     def _start_attempt(self, link: _CoordinatorLink, plan: Plan) -> None:
-        position = plan.workers.index(self._index)
-        if not link.has_incarnation(plan.incarnations[position]) or self._router.is_known(plan.attempt_id):
+        """Only this process decides whether an attempt id is new, so no restart of an engine repeats pads (leak)."""
+        is_known = plan.attempt_id in self._plans or self._router.is_known(plan.attempt_id)
+        if is_known or not link.has_incarnation(plan.incarnations[plan.workers.index(self._index)]):
             return
-        for other in [attempt.plan for attempt in self._router.attempts.values()]:
+        for other in list(self._plans.values()):
             if other.group_index == plan.group_index and other.rank != plan.rank:
                 stale = min(other, plan, key=lambda candidate: candidate.rank)
-                self._router.end_attempt(stale.attempt_id)
+                self._end_attempt(stale.attempt_id)
                 self._broadcast_failure(stale)
                 if stale is plan:
                     return
-        group = self._cluster.get_group(plan.surplus_count)
-        self._router.add_attempt(
-            WorkerAttempt(
-                plan,
-                group,
-                position,
-                self._mesh,
-                self._router.keys,
-                self._store,
-                link.send,
-                self._stages,
-                self._step_order,
-            )
-        )
+        if isinstance(engine := self._get_engine(plan.lane), Engine):
+            engine.start_attempt(plan, self._store, link.send)
+        else:
+            engine.start_attempt(plan, link.send)
+        self._plans[plan.attempt_id] = plan
+
+    def _end_attempt(self, attempt_id: bytes) -> None:
+        """Any engine may hold early frames. The router of this process remembers every ended id."""
+        self._plans.pop(attempt_id, None)
+        self._engine.end_attempt(attempt_id)
+        for supervisor in self._supervisors:
+            supervisor.end_attempt(attempt_id)
 
     def _broadcast_failure(self, plan: Plan) -> None:
         for link in self._links:

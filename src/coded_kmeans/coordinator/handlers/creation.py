@@ -118,7 +118,7 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
         if all(mask.bit_count() <= cluster.fault_threshold for mask in lacking_masks):
             raise UnavailableError(f"too few workers of groups {missing} are responsive to confirm the initial centers")
         raise RefusedError(f"groups {missing} do not hold initial center shares of {byte_count} bytes on a quorum")
-    batch_block_limit = await asyncio.to_thread(choose_batch_block_limit, cluster, parameters)
+    batch_block_limit = await asyncio.to_thread(choose_batch_block_limit, cluster, parameters, context.count_lanes())
     if not encodings:
         await asyncio.to_thread(check_start_memory, cluster, parameters, batch_block_limit, warm_start is not None)
     segment_block_count = await asyncio.to_thread(choose_segment_block_count, layout, batch_block_limit)

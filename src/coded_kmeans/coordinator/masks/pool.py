@@ -164,7 +164,7 @@ class MaskPool:
             and not self._has_tasks()
             and not (other_attempt_ids and loads)
             and len(self._preparations) < MAXIMUM_ATTEMPT_COUNT
-            and admits_batch(loads)
+            and admits_batch(loads, self._memory.lane_count)
         )
 
     def _evict_objects(self, supply: MaskSupply, count: int) -> None:

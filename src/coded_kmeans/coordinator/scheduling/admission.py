@@ -21,9 +21,8 @@ class BatchLoad(NamedTuple):
     """Its rows, relative to a full batch."""
 
 
-def admits_batch(loads: Sequence[BatchLoad]) -> bool:
-    """Return whether another batch should start beside those of `loads`."""
-    return (
-        len(loads) < MAXIMUM_BATCH_COUNT
-        and sum(load.size * load.unstarted_fraction for load in loads if not load.is_blocked) <= UNSTARTED_LIMIT
-    )
+def admits_batch(loads: Sequence[BatchLoad], lane_count: int = 0) -> bool:
+    """Return whether another batch should start beside those of `loads`. Each lane needs slices of its own."""
+    lane_count = max(lane_count, 1)
+    unstarted_size = sum(load.size * load.unstarted_fraction for load in loads if not load.is_blocked)
+    return len(loads) < MAXIMUM_BATCH_COUNT + 2 * (lane_count - 1) and unstarted_size <= lane_count * UNSTARTED_LIMIT

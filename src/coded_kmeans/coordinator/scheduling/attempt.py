@@ -20,7 +20,7 @@ from coded_kmeans.api.control import (
 )
 from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
 from coded_kmeans.api.objects import VALIDATED_SHARE_KINDS, format_object_name
-from coded_kmeans.api.tasks import Task
+from coded_kmeans.api.tasks import SlicedTask, Task
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.scheduling.admission import BatchLoad
 from coded_kmeans.coordinator.scheduling.attempt_state import AttemptState, Disconnect, Failure, Received, Success, Tick
@@ -86,6 +86,7 @@ class Attempt:
             incarnations[position] = registry.reserved_incarnation
         for position, link in self._links.items():
             incarnations[position] = link.heartbeat.incarnation
+        lane = memory.choose_lane(predict_task_cost(group, task)) if memory and isinstance(task, SlicedTask) else 0
         self.plan = Plan(
             attempt_id=secrets.token_bytes(ATTEMPT_ID_BYTES),
             job_id=job_id,
@@ -100,6 +101,7 @@ class Attempt:
             late_positions=self._find_late_positions(),
             follows_failure=follows_failure,
             is_urgent=is_urgent,
+            lane=lane,
             ignored_senders=tuple(iterate_mask(self._get_positions(ignored_senders))),
         )
         self._changed, self._started_at = ChangeSignal(), self._loop.time()
@@ -107,7 +109,7 @@ class Attempt:
         self._centers: str | None = None
         # The default is random: a faulty worker must not lead the only slice of every attempt.
         offset = workers.index(first_leader) if first_leader in workers else int.from_bytes(self.plan.attempt_id)
-        self._load = LeaderLoad(leaders, offset % group.size)
+        self._load = LeaderLoad(leaders, offset % group.size, lane)
         self.state = AttemptState(self.plan, group, timeout_factor, self._started_at, self._load)
         if memory and reserves_memory(task, group):
             self._memory, self._reservation = memory, Reservation(predict_task_cost(group, task), self._load)

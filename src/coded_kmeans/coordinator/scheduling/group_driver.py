@@ -113,6 +113,7 @@ class GroupDriver:
 
     async def _schedule_tasks(self) -> None:
         await self._fail_jobs_without_source()
+        self._memory.lane_count = self._context.count_lanes(self._group_index)
         ready = {
             task.key: task
             for progress in self._context.view.jobs.values()
@@ -151,14 +152,14 @@ class GroupDriver:
                 task.cancel()
 
     def _is_pass_ending(self, ready: dict[TaskKey, ReadyTask]) -> bool:
-        """Return whether all the group's batches have reached their slices, and at most one run per worker remains."""
+        """Return whether all the group's batches have reached their slices, and at most one run per engine remains."""
         run_count = 0
         for key in (key for key in ready if key.kind == "assign"):
             if (attempt := self._attempts.get(key)) and attempt.pending_run_count is not None:
                 run_count += attempt.pending_run_count
             elif attempt or not self._context.view.is_claimed(key, self._group_index):
                 return False
-        return run_count <= self._context.cluster.group_size
+        return run_count <= self._context.cluster.group_size * max(self._memory.lane_count, 1)
 
     def _select_early_batches(self, ready: dict[TaskKey, ReadyTask]) -> dict[TaskKey, ReadyTask]:
         """Return those that are running, and those that may start (journal/early-batches.md)."""
@@ -218,7 +219,8 @@ class GroupDriver:
         released = {key for key in self._waiting if not is_new or key.job_id != candidate.job_id}
         peers = [key for key in self._running if key.kind == kind and key not in released]
         peers = [key for key in peers if ready[candidate].lacks_centers or not ready[key].lacks_centers]
-        return kind in ("scatter", "start") or admits_batch([self._get_load(ready[key]) for key in peers])
+        loads = [self._get_load(ready[key]) for key in peers]
+        return kind in ("scatter", "start") or admits_batch(loads, self._memory.lane_count)
 
     async def _build_circuits(self, ready: ReadyTask, task: JobTask, built_formats: set[MaskFormat | None]) -> bool:
         """Cache the circuits from which the memory of `task` is predicted. Return whether that suspended the caller."""

@@ -85,7 +85,7 @@ async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
         return _change_state(job, "failed", reason=reason, ended_at=now)
     if participants.excluded_holders:
         return closed_job
-    batch_sizes = plan_batches(context.cluster, job, manifests)
+    batch_sizes = plan_batches(context.cluster, job, manifests, context.count_lanes())
     if reason := describe_excess_batches(sum(map(len, batch_sizes))):  # Admission omits padding and split batches.
         return _change_state(job, "failed", reason=reason, ended_at=now)
     return replace(job, state="running", batch_sizes=batch_sizes, sealed_at=now)

@@ -29,10 +29,14 @@ class LeaderPool:
         self._slow_times: dict[int, float] = {}
         self._speeds: dict[int, float] = {}
 
-    def add_run_weights(self) -> defaultdict[int, float]:
-        """Return each position's runs in all attempts."""
+    def list_loads(self, lane: int | None) -> list["LeaderLoad"]:
+        """Return those of `lane`, or of all lanes. Each lane has its own event loop, and so its own capacity."""
+        return [load for load in self.loads if lane in (None, load.lane)]
+
+    def add_run_weights(self, lane: int | None = None) -> defaultdict[int, float]:
+        """Return each position's runs in the attempts of `lane`, or of all lanes."""
         weights = defaultdict[int, float](float)
-        for load in self.loads:
+        for load in self.list_loads(lane):
             for position, weight in load.run_weights.items():
                 weights[position] += weight
         return weights
@@ -42,8 +46,10 @@ class LeaderPool:
         weight = sum(weight for position, weight in self.add_run_weights().items() if leaders >> position & 1)
         return weight < weight_limit and not any(load.awaited_leaders for load in self.loads)
 
-    def find_starting_leaders(self) -> int:
-        return build_mask(position for load in self.loads if load.is_starting for position in load.run_weights)
+    def find_starting_leaders(self, lane: int) -> int:
+        return build_mask(
+            position for load in self.list_loads(lane) if load.is_starting for position in load.run_weights
+        )
 
     def record_steps(self, position: int, late_count: int, timely_count: int) -> None:
         if count := late_count + timely_count:
@@ -53,14 +59,14 @@ class LeaderPool:
     def find_late_followers(self, late_fraction: float) -> int:
         return build_mask(position for position, lateness in self._lateness.items() if lateness > late_fraction)
 
-    def record_progress(self, runs: Sequence[tuple[int, float]]) -> None:
+    def record_progress(self, runs: Sequence[tuple[int, float]], lane: int = 0) -> None:
         """Compare one batch's `runs` in one interval. Each is a leader and the fraction of the steps that it made.
 
         A run's rate is about proportional to the leader's speed, divided by one more than the weight of its runs.
         """
         if not any(fraction for _, fraction in runs):
             return
-        weights = self.add_run_weights()
+        weights = self.add_run_weights(lane)
         rates = [fraction * (weights[position] + 1) for position, fraction in runs]
         mean_rate, mean_fraction = sum(rates) / len(runs), sum(fraction for _, fraction in runs) / len(runs)
         for position, speed in self._speeds.items():
@@ -85,8 +91,8 @@ class LeaderPool:
 class LeaderLoad:
     """One attempt's entry in `pool`, until `close`. Among equally loaded leaders, those from `offset` on come first."""
 
-    def __init__(self, pool: LeaderPool | None = None, offset: int = 0) -> None:
-        self.pool, self.offset = pool or LeaderPool(), offset
+    def __init__(self, pool: LeaderPool | None = None, offset: int = 0, lane: int = 0) -> None:
+        self.pool, self.offset, self.lane = pool or LeaderPool(), offset, lane
         self.pool.loads.append(self)
         self.live = -1
         """The positions that have not left the attempt."""
@@ -121,12 +127,13 @@ class LeaderLoad:
         others = [load for load in self.pool.loads if load is not self]
         if self.lacks_pads and not self.has_spare_epoch_memory and any(load.is_advancing for load in others):
             return True
-        others = [load for load in others if load.is_advancing or not load.awaited_leaders]
+        others = [load for load in others if load.lane == self.lane and (load.is_advancing or not load.awaited_leaders)]
         return any(self.awaited_leaders & build_mask(load.run_weights) for load in others)
 
     def find_reserved_leaders(self) -> int:
-        """Return the positions that older attempts wait for."""
-        older = self.pool.loads[: self.pool.loads.index(self)]
+        """Return the positions that older attempts of the lane wait for."""
+        loads = self.pool.list_loads(self.lane)
+        older = loads[: loads.index(self)]
         return functools.reduce(operator.or_, (load.awaited_leaders for load in older), 0)
 
     def clear(self) -> None:

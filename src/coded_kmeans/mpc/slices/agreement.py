@@ -6,9 +6,9 @@ An epoch is *opened*, and *agreed* once a quorum holds the deals of enough ancho
 with it. A batch plans fewer runs than that, so slow and absent workers can skip theirs, and some remain for takeovers.
 
 A slice *waits* if it has no run, or if all its runs are overdue. It goes to the timely worker that would finish it
-first, by its runs in all attempts and its speed (`LeaderPool`). While further batches wait for admission, large ones
-start in turn. If they started together they would end together, and the links would idle through their successors'
-prologues (journal/slice-scheduling.md).
+first, by its runs in all attempts of the lane and its speed (`LeaderPool`). While further batches wait for
+admission, the large ones of a lane start in turn. If they started together they would end together, and the links
+would idle through their successors' prologues (journal/slice-scheduling.md).
 
     The run's leader            Overdue in a busy group       Overdue in an idle group
     has left the attempt        at once                       at once
@@ -254,7 +254,8 @@ class SliceAgreement:
                 (run.leader, run.count_steps_since(start) / self._step_count)
                 for run in self._runs.values()
                 if run.is_active and run.history[0][0] < start and self._interval_leaders >> run.leader & 1
-            ]
+            ],
+            self._load.lane,
         )
         self._interval_start, self._interval_leaders = now, self._load.timely
 
@@ -375,14 +376,14 @@ class SliceAgreement:
 
     def _start_runs(self, now: float, waiting: list[int], leaders: int) -> dict[int, int]:
         load, size, started = self._load, self._group.size, {}
-        weights, reserved = load.pool.add_run_weights(), load.find_reserved_leaders()
+        weights, reserved = load.pool.add_run_weights(load.lane), load.find_reserved_leaders()
         late_limit = LATE_FACTOR * self._group.privacy_threshold / size
         slow_leaders = (
             load.pool.find_slow_leaders(now, SLOW_SPEED) | load.pool.find_late_followers(late_limit) if waiting else 0
         )
         load.awaited_leaders = 0
         if len(waiting) >= size / 2 and self._free_leaders and not self._runs and load.pool.has_pending_batches:
-            load.awaited_leaders = load.pool.find_starting_leaders()
+            load.awaited_leaders = load.pool.find_starting_leaders(load.lane)
         for index in () if load.awaited_leaders else waiting:
             free_leaders = {epoch: self._free_leaders[epoch] for epoch in self._list_epochs(index)}
             candidates = leaders & functools.reduce(operator.or_, free_leaders.values(), 0)

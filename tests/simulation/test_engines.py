@@ -1,0 +1,152 @@
+"""Engine processes in the simulation: the schedules of the other tests, and faults of the engines themselves."""
+
+import asyncio
+import dataclasses
+from collections import Counter
+from random import Random
+
+import pytest
+
+from coded_kmeans.api.tasks import AssignTask, SlicedTask
+from coded_kmeans.worker.attempt import WorkerAttempt
+from coded_kmeans.worker.engine_supervisor import EngineSupervisor
+from coded_kmeans.worker.pair_keys import PairKeys
+from coded_kmeans.worker.service import Worker
+from tests.simulation.runner import run_scenario
+from tests.simulation.scenario import (
+    FIRST_CHECKED_SEED,
+    FIRST_MASK_SEED,
+    FIRST_MIXED_SEED,
+    FIRST_ROLE_SEED,
+    Fault,
+    draw_scenario,
+)
+
+ENGINE_COUNTS = (2,), (3, 2, 3, 3), (2, 2, 2, 2, 2, 0), (1, 3, 3, 3, 3, 3, 3)
+MASK_SEED = FIRST_MASK_SEED + 1
+
+
+def draw_engine_scenario(seed, engine_fault_count=0, **changes):
+    scenario, random = dataclasses.replace(draw_scenario(seed), **changes), Random(f"engines {seed}")
+    faults = [
+        Fault(random.choice(["kill_engines", "hang_engines"]), phase, random.randint(1, limit), random.random() / 10, 0)
+        for phase, limit in random.choices(
+            [("protocol", 45), ("validation", 8), ("preparation", 8)], [4, 1, 1], k=engine_fault_count
+        )
+    ]
+    return dataclasses.replace(scenario, engine_counts=ENGINE_COUNTS[seed % 4], faults=(*scenario.faults, *faults))
+
+
+@pytest.fixture
+def started_attempts(monkeypatch):
+    """The plan, the position and the event loop of every attempt that any process has started."""
+    attempts, initialize = [], WorkerAttempt.__init__
+
+    def initialize_and_record(attempt, plan, group, position, *arguments):
+        attempts.append((plan, position, asyncio.get_running_loop()))
+        initialize(attempt, plan, group, position, *arguments)
+
+    monkeypatch.setattr(WorkerAttempt, "__init__", initialize_and_record)
+    return attempts
+
+
+def count_repeated_attempts(attempts):
+    return len(attempts) - len({(plan.attempt_id, position) for plan, position, _ in attempts})
+
+
+@pytest.mark.parametrize("seed", [*range(6), 7, 14, FIRST_CHECKED_SEED + 5, FIRST_MIXED_SEED, FIRST_ROLE_SEED + 2])
+def test_schedule_with_engines_keeps_promises(seed, started_attempts):
+    assert not run_scenario(draw_engine_scenario(seed), seed).violations
+    assert any(plan.lane for plan, _, _ in started_attempts) and not count_repeated_attempts(started_attempts)
+
+
+@pytest.mark.parametrize("seed", [5, 7, 8, 14, FIRST_CHECKED_SEED + 6, MASK_SEED, MASK_SEED + 1])
+def test_schedule_with_killed_and_hung_engines_keeps_promises(seed, started_attempts):
+    clusters = []
+    outcome = run_scenario(draw_engine_scenario(seed, 4), seed, prepare_cluster=lambda each, _: clusters.append(each))
+    assert not outcome.violations
+    assert clusters[0].engine_fault_hosts and not count_repeated_attempts(started_attempts)
+
+
+def test_only_sliced_tasks_leave_the_worker_process_and_batches_use_every_lane(started_attempts):
+    clusters, seed = [], FIRST_ROLE_SEED
+    scenario = draw_engine_scenario(seed, faults=(), batch_memory_factor=1.0)
+    assert not run_scenario(scenario, seed, prepare_cluster=lambda each, _: clusters.append(each)).violations
+    for plan, position, loop in started_attempts:
+        worker_loop = clusters[0].workers[plan.workers[position]].loop
+        assert (loop is not worker_loop) == isinstance(plan.task, SlicedTask) == bool(plan.lane)
+    assert {plan.lane for plan, _, _ in started_attempts if isinstance(plan.task, AssignTask)} == {1, 2}
+
+
+def run_with_restarted_engine(monkeypatch, before_restart=lambda worker, link, plan: None):
+    """Kill an engine of worker 0 in each batch, and deliver the plan again once the engine has restarted."""
+    clusters, start_attempt = [], Worker._start_attempt
+
+    def start_and_repeat(worker, link, plan):
+        start_attempt(worker, link, plan)
+        cluster, machine = clusters[0], clusters[0].workers[0]
+        if (
+            worker is machine.service
+            and isinstance(plan.task, AssignTask)
+            and (engine := machine.engines.get(plan.lane - 1))
+        ):
+            cluster.engine_fault_hosts.add(machine.host)
+            cluster.scheduler.call_later(0.01, engine.send_kill_signal)
+            machine.loop.call_later(0.02, before_restart, worker, link, plan)
+            machine.loop.call_later(0.03, start_attempt, worker, link, plan)
+
+    monkeypatch.setattr(Worker, "_start_attempt", start_and_repeat)
+    scenario = draw_engine_scenario(FIRST_ROLE_SEED, faults=(), other_jobs=(), latency_seconds=0.03)
+    return run_scenario(scenario, 0, prepare_cluster=lambda each, _: clusters.append(each))
+
+
+def test_restarted_engine_repeats_no_seed(monkeypatch, started_attempts):
+    seed_loops, create_seed = {}, PairKeys.create_seed
+
+    def create_and_record(keys, *arguments):
+        seed = create_seed(keys, *arguments)
+        seed_loops.setdefault(seed, set()).add(asyncio.get_running_loop())
+        return seed
+
+    monkeypatch.setattr(PairKeys, "create_seed", create_and_record)
+    assert not run_with_restarted_engine(monkeypatch).violations
+    assert len({loop for plan, position, loop in started_attempts if position == 0 and plan.lane}) > 2
+    assert not count_repeated_attempts(started_attempts)
+    assert set(Counter(map(len, seed_loops.values()))) == {1}
+
+
+def test_worker_that_forgets_an_attempt_id_is_detected(monkeypatch, started_attempts):
+    run_with_restarted_engine(monkeypatch, lambda worker, link, plan: worker._plans.pop(plan.attempt_id, None))
+    assert count_repeated_attempts(started_attempts)
+
+
+def test_job_finishes_if_no_engine_can_start(started_attempts):
+    def prevent_starts(cluster, injector):
+        for machine in cluster.workers:
+            machine.can_start_engines = False
+            cluster.engine_fault_hosts.add(machine.host)
+
+    assert not run_scenario(draw_engine_scenario(8, faults=()), 8, prepare_cluster=prevent_starts).violations
+    assert started_attempts and all(loop.children or not plan.lane for plan, _, loop in started_attempts)
+
+
+def test_engines_enforce_revocations(monkeypatch):
+    def count_connections_to_revoked_worker():
+        counts, clusters = [], []
+
+        def count_connections():
+            [index], connections = clusters[0].revoked_workers, clusters[0].fabric.connections
+            counts.append(sum(bool(each.lane) and each.peer.name == str(index) for each in connections))
+
+        def schedule_count(cluster, injector):
+            clusters.append(cluster)
+            cluster.scheduler.call_at(12.0, count_connections)
+
+        faults = (Fault("revoke_worker", "acknowledgement", 1, 0.0, 15.0),)
+        scenario = draw_engine_scenario(FIRST_MIXED_SEED, faults=faults, seal_seconds=20.0, other_jobs=())
+        run_scenario(scenario, 0, prepare_cluster=schedule_count)
+        return counts[0]
+
+    assert count_connections_to_revoked_worker() == 0
+    monkeypatch.setattr(EngineSupervisor, "add_revocations", lambda *_: None)
+    assert count_connections_to_revoked_worker() > 0

@@ -1,0 +1,91 @@
+"""Real engine processes: their start, their failures and their end."""
+
+import contextlib
+import threading
+
+import psutil
+import pytest
+
+from coded_kmeans.cli.benchmark import measure_job
+from coded_kmeans.client.synthetic import SyntheticData
+from coded_kmeans.cluster.directory import initialize_cluster
+from coded_kmeans.cluster.launcher import LocalCluster
+from coded_kmeans.cluster.readiness import wait_until_ready
+from coded_kmeans.evaluation.pauses import PauseSchedule
+from tests.cli.support import wait_until
+
+ENGINE_COUNTS = 2, 2, 3, 2, 2, 0
+LANE_COUNT = 2
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    initialize_cluster(
+        tmp_path,
+        worker_count=len(ENGINE_COUNTS),
+        privacy_threshold=1,
+        fault_threshold=1,
+        holders=["holder-0000"],
+        worker_memory_budget_bytes=2**30,
+    )
+    for index, count in enumerate(ENGINE_COUNTS):
+        with (tmp_path / "workers" / str(index) / "config.toml").open("a") as config_file:
+            config_file.write(f"\nengine_count = {count}\n")
+    cluster = LocalCluster(tmp_path)
+    try:
+        cluster.start(detach=False)
+        wait_until_ready(tmp_path)
+        yield cluster
+    finally:
+        cluster.stop()
+
+
+def run_job(cluster, row_count, uses_masks=False, **options):
+    data = SyntheticData(row_count=row_count, holder_count=1, feature_count=4, cluster_count=64, seed=row_count)
+    report = measure_job(cluster.directory / "profiles", data, data.create_job(1, 16, uses_masks=uses_masks), **options)
+    assert report["verified"] and not report["restarted_workers"]
+    return report
+
+
+def has_exited(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() == psutil.STATUS_ZOMBIE
+    return True
+
+
+def test_engines_start_for_large_attempts_are_replaced_and_end_with_their_worker(cluster):
+    workers = [psutil.Process(each.pid) for each in cluster.get_processes()["workers"]]
+    run_job(cluster, 500)
+    assert not any(worker.children() for worker in workers)
+
+    report = run_job(cluster, 16_000, uses_masks=True)
+    assert report["mask_coverage"] == 1 and report["stages"]["assign/argmin"]["sent_bytes"]
+    assert workers[0].children() and not workers[-1].children()
+
+    killed_engines = []
+
+    def kill_busy_engine():
+        engine = workers[0].children()[0]
+        idle_seconds = sum(engine.cpu_times()[:2])
+        wait_until(lambda: sum(engine.cpu_times()[:2]) > idle_seconds + 0.1, 120)
+        engine.kill()
+        killed_engines.append(engine)
+
+    @contextlib.contextmanager
+    def inject_faults():
+        (thread := threading.Thread(target=kill_busy_engine)).start()
+        yield
+        thread.join()
+
+    run_job(cluster, 50_000, inject_faults=inject_faults)
+    assert not killed_engines[0].is_running()
+    assert [len(worker.children()) for worker in workers] == [min(count, LANE_COUNT) for count in ENGINE_COUNTS]
+
+    engines = workers[0].children()
+    with PauseSchedule(1, None, 0).pause_workers(workers[:1]):
+        wait_until(lambda: all(each.status() == psutil.STATUS_STOPPED for each in engines), 10)
+        workers[0].kill()
+        wait_until(lambda: all(map(has_exited, engines)), 10)
+    engines = [engine for worker in workers[1:] for engine in worker.children()]
+    cluster.stop()
+    assert all(map(has_exited, engines))
