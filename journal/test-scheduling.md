@@ -93,3 +93,10 @@ The guess that the low-priority durations were twice the real ones was wrong: th
 Predicted for 8 cores: 150 s, of which about 20 s are the collection.
 
 The phases of `make test` still select by path. With markers, each of the four would collect all 6,131 tests, which took 14 s.
+
+## Regression seeds that stopped reproducing their state
+
+One planted bug, the leases of a partitioned coordinator, took 12 minutes to detect, and so decided the time of the first phase. Its three regression seeds still had
+their scenarios. But the schedule's generator draws the coordinator and the group, so each change of the message trace draws them again. With the plant, 12 of 16 pairs of
+scenario and schedule showed the bug, and the seeds' own schedules no longer did. The regression test had thus silently lost its coverage too.
+Both tests now run the same nine pairs. If these all miss the state, the test of the plant fails, instead of searching 150 other seeds.

@@ -22,7 +22,7 @@ from coded_kmeans.lloyd.release import build_release
 from coded_kmeans.worker.router import FrameRouter
 from tests.simulation.degradation import DEGRADATION_KINDS
 from tests.simulation.faults import FAULT_KINDS, PERMANENT_FAULT_KINDS, ROLE_FAULT_KINDS, ROTATION_PERIODS
-from tests.simulation.runner import run_seed
+from tests.simulation.runner import run_scenario, run_seed
 from tests.simulation.scenario import (
     COORDINATOR_FAULT_KINDS,
     FIRST_CHECKED_SEED,
@@ -41,6 +41,8 @@ from tests.simulation.slicing import use_smallest_slices
 
 REGRESSION_SEEDS = (644, 1023, 1413)
 """A coordinator is cut off from one group and holds the lease of another."""
+PARTITION_SCHEDULES = [(seed, seed + offset) for offset in (1, 2, 3) for seed in REGRESSION_SEEDS]
+"""Scenario and schedule seeds. The schedule draws the coordinator and the group, so it can miss that state."""
 INVALID_UPLOAD_SEEDS = range(FIRST_INVALID_UPLOAD_SEED, FIRST_INVALID_UPLOAD_SEED + 20)
 CHECKED_SEEDS = range(FIRST_CHECKED_SEED, FIRST_CHECKED_SEED + 20)
 MIXED_SEEDS = range(FIRST_MIXED_SEED, FIRST_MIXED_SEED + 16)
@@ -53,6 +55,11 @@ SEEDS = (*REGRESSION_SEEDS, *range(120), *range(FIRST_WITHDRAWAL_SEED, FIRST_WIT
 def test_schedule_keeps_promises(seed):
     violations = run_seed(seed).violations
     assert not violations, f"{violations[0]}\nreplay: python -m tests.simulation --seeds {seed} --verbose"
+
+
+@pytest.mark.parametrize(("scenario_seed", "schedule_seed"), PARTITION_SCHEDULES)
+def test_partitioned_coordinator_loses_its_leases(scenario_seed, schedule_seed):
+    assert not run_scenario(draw_scenario(scenario_seed), schedule_seed).violations
 
 
 @pytest.mark.parametrize("seed", [*range(15), *CHECKED_SEEDS[:5]])
@@ -156,10 +163,6 @@ def hide_pauses(monkeypatch):
     monkeypatch.setattr(JobQueries, "_find_pause_reason", lambda *_: None)
 
 
-def keep_leases_of_partitioned_coordinator(monkeypatch):
-    monkeypatch.setattr(LeaseKeeper, "_exclude_partitioned", lambda _, live, is_busy: live)
-
-
 def ignore_withdrawals(monkeypatch):
     monkeypatch.setattr("coded_kmeans.coordinator.handlers.requests.withdraw_upload", mock.AsyncMock())
 
@@ -201,7 +204,6 @@ def leak_attempts(monkeypatch):
         (commit_before_storage, r"stored by \d workers"),
         (disable_repair, r"worker \d+ lacks"),
         (hide_pauses, r"S \+ 1 workers are down"),
-        (keep_leases_of_partitioned_coordinator, "timeout in step 'run the job'"),
         (leak_attempts, r"keeps \[Plan"),
         (ignore_withdrawals, "has a manifest after its withdrawal"),
         (ignore_verdicts, "acknowledged with its defect"),
@@ -219,3 +221,9 @@ def test_planted_bug_is_detected(monkeypatch, plant_bug, expected_pattern):
         ignore_revocations_in_clients: MIXED_SEEDS,
     }.get(plant_bug, SEEDS)
     assert any(re.search(expected_pattern, violation) for seed in seeds for violation in run_seed(seed).violations)
+
+
+def test_planted_bug_is_detected_in_the_leases_of_a_partitioned_coordinator(monkeypatch):
+    monkeypatch.setattr(LeaseKeeper, "_exclude_partitioned", lambda _, live, is_busy: live)
+    reports = (run_scenario(draw_scenario(seed), schedule_seed) for seed, schedule_seed in PARTITION_SCHEDULES)
+    assert any("timeout in step 'run the job'" in violation for report in reports for violation in report.violations)
