@@ -1,7 +1,5 @@
 # Engine processes
 
-State: built and partly tested, but not applied. The code, tests and documentation are in `experiments/engines.patch`.
-
 ## Problem
 
 One event loop ran every step of a worker. In a loopback harness with the frames of a group of 150, a worker sent 519 MB/s on 4 cores
@@ -92,20 +90,11 @@ Single runs on another such machine, in this order. The first three waited for t
 | One I/O thread per process | 130,500 | 209 | 2 |
 | Both of these | 136,300 | 201 | 4 |
 
-The patch has neither of the last two changes: single runs in a group of 8 do not show what a leader's long kernels would do to the followers' steps in a group of 150.
+Neither of the last two changes was made: single runs in a group of 8 do not show what a leader's long kernels would do to the followers' steps in a group of 150.
 
-## State of the patch
+## State
 
-Apply it with `git apply --3way experiments/engines.patch`. The full suite has not run with it. These tests passed, but only the last two rows on its final text:
-
-| Tests | Note |
-|---|---|
-| `tests/worker/test_engine_processes.py`, `test_host_resources.py` | Real processes with 0, 2 and 3 engines, stored masks, a killed engine, and the end of a paused worker. It ran once, before a small change to the supervisor's timeout. |
-| 69 further schedules of the simulation with engines, and with killed or hung ones unless pauses rotated | No violation. They are not in the suite. |
-| All 23 of `tests/simulation/test_engines.py`; `test_regressions.py`, `test_stragglers.py`, `test_early_batches.py`, and the first 150 of 268 in `test_schedules.py` | One of them needed a lane count in its mock. |
-| `tests/test_layering.py`, `tests/planning/`, `tests/net/test_mesh.py`, `tests/slices/test_agreement.py`, `tests/scheduling/test_attempt_state.py`, `tests/worker/test_pair_keys.py`, `test_shutdown.py` | |
-| `tests/net/test_tls.py`, `test_rpc.py`, `test_framing.py`, `tests/masks/test_preemption.py`, `tests/scheduling/test_group_memory.py`, `test_validation_slots.py`, `test_paused_jobs.py`; ruff and mypy | The last three files needed a lane count in their mocks. |
-| The first 20 of `tests/simulation/test_engines.py` | The run was interrupted for lack of time. |
+Engines first lacked the routes of their site, so a lane could not connect behind NAT. `tests/worker/test_engine_processes.py` now runs behind one.
 
 Known gaps:
 
@@ -117,7 +106,7 @@ Known gaps:
 
 ## Next steps
 
-1. Apply the patch and run the whole suite. If `TlsNetwork` has gained arguments, such as routes between sites, pass them in `engine_process.py` too. Add engines to one fault history and to `tests.faults.memory`.
+1. Add engines to one fault history and to `tests.faults.memory`.
 2. Profile the run above. Then limit the batches in flight: all 8 started at once, two per lane, where one per lane and a further one were intended. The seal rounded 5 batches up to 8.
    Choosing the limit so that a pass has one batch per lane would double their size, and touch less memory.
 3. Make the loopback harness a benchmark of the real worker, with the frames of a group of 150. Decide the engine count, the I/O threads and the kernels' threads there.

@@ -1,13 +1,17 @@
-"""Real engine processes: their start, their failures and their end."""
+"""Real engine processes behind NAT: their start, their failures and their end."""
 
 import contextlib
 import threading
 
+import msgspec
 import psutil
 import pytest
 
+from coded_kmeans.api.config import ClusterConfig, load_config
+from coded_kmeans.api.sites import Site, SiteHost
 from coded_kmeans.cli.benchmark import measure_job
 from coded_kmeans.client.synthetic import SyntheticData
+from coded_kmeans.cluster.addresses import allocate_addresses, get_host
 from coded_kmeans.cluster.directory import initialize_cluster
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.cluster.readiness import wait_until_ready
@@ -16,6 +20,21 @@ from tests.cli.support import wait_until
 
 ENGINE_COUNTS = 2, 2, 3, 2, 2, 0
 LANE_COUNT = 2
+
+
+def add_nat(directory):
+    """Give the workers an unused loopback host as their public one, so only the site's route reaches them."""
+    cluster = load_config(directory / "cluster.toml", ClusterConfig)
+    private_host, public_host = get_host(cluster.worker_addresses[0]), get_host(allocate_addresses(1)[0])
+    cluster = msgspec.structs.replace(
+        cluster,
+        worker_addresses=tuple(each.replace(private_host, public_host) for each in cluster.worker_addresses),
+        sites=(Site(name="site", hosts=(SiteHost(public_host, private_host),)),),
+    )
+    settings = {name: value for name, value in msgspec.to_builtins(cluster).items() if value is not None}
+    (directory / "cluster.toml").write_bytes(msgspec.toml.encode(settings))
+    for path in (directory / "profiles").glob("*.toml"):
+        path.write_text(path.read_text() + '\nsite = "site"\n')
 
 
 @pytest.fixture
@@ -31,6 +50,7 @@ def cluster(tmp_path):
     for index, count in enumerate(ENGINE_COUNTS):
         with (tmp_path / "workers" / str(index) / "config.toml").open("a") as config_file:
             config_file.write(f"\nengine_count = {count}\n")
+    add_nat(tmp_path)
     cluster = LocalCluster(tmp_path)
     try:
         cluster.start(detach=False)

@@ -16,7 +16,10 @@ import time
 from pathlib import Path
 from typing import cast
 
+import msgspec
+
 from coded_kmeans.api.config import WorkerConfig
+from coded_kmeans.net.addresses import Routes
 from coded_kmeans.net.interface import Connection, Identity, LaneSocket
 from coded_kmeans.net.tls import TlsNetwork
 from coded_kmeans.service.process import run_service
@@ -32,19 +35,30 @@ OOM_SCORE_ADJUSTMENT = 1000
 EXIT_POLL_SECONDS = 0.01
 
 
+class _Arguments(msgspec.Struct):
+    """The child's only command-line argument, as JSON. It has no secret."""
+
+    name: str
+    worker_pid: int
+    descriptors: list[int]
+    credential_paths: list[bytes]
+    routes: dict[str, str]
+
+
 class ChildProcess:
     """Implements `EngineProcess`. Create it on the main thread: the child is killed when that thread ends."""
 
-    def __init__(self, config: WorkerConfig, network: TlsNetwork, engine_index: int) -> None:
+    def __init__(self, config: WorkerConfig, routes: Routes, network: TlsNetwork, engine_index: int) -> None:
         self._network, self._identity = network, Identity("worker", str(config.index))
         with contextlib.ExitStack() as child_sockets, contextlib.ExitStack() as own_sockets:
             pairs = [socket.socketpair(type=each) for each in (socket.SOCK_STREAM, socket.SOCK_SEQPACKET)]
             self._message_socket, self._descriptor_socket = (own_sockets.enter_context(own) for own, _ in pairs)
             descriptors = [child_sockets.enter_context(child).fileno() for _, child in pairs]
-            credentials = config.ca_certificate, config.certificate, config.private_key
-            arguments = f"worker {config.index} engine {engine_index}", os.getpid(), *descriptors, *credentials
+            paths = list(map(os.fsencode, (config.ca_certificate, config.certificate, config.private_key)))
+            name = f"worker {config.index} engine {engine_index}"
+            arguments = _Arguments(name, os.getpid(), descriptors, paths, dict(routes))
             self._process = subprocess.Popen(
-                [sys.executable, "-P", "-m", __name__, *map(str, arguments)],
+                [sys.executable, "-P", "-m", __name__, msgspec.json.encode(arguments).decode()],
                 stdin=subprocess.DEVNULL,  # The worker's own is its locked pid file.
                 pass_fds=descriptors,
                 env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
@@ -92,17 +106,17 @@ async def _serve_worker(network: TlsNetwork, message_socket: socket.socket, desc
             heap_task.cancel()
 
 
-def _run_engine(name: str, worker_pid: str, message_descriptor: str, socket_descriptor: str, *credentials: str) -> None:
+def _run_engine(arguments: _Arguments) -> None:
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))  # It also ends a hung or stopped engine.
-    if os.getppid() != int(worker_pid):
+    if os.getppid() != arguments.worker_pid:
         return
     with contextlib.suppress(OSError):
         Path("/proc/self/oom_score_adj").write_text(str(OOM_SCORE_ADJUSTMENT))
-    ca_certificate, certificate, private_key = map(Path, credentials)
-    network = TlsNetwork(ca_certificate, certificate, private_key)
-    sockets = [socket.socket(fileno=int(each)) for each in (message_descriptor, socket_descriptor)]
-    run_service(name, lambda: _serve_worker(network, *sockets))
+    ca_certificate, certificate, private_key = (Path(os.fsdecode(each)) for each in arguments.credential_paths)
+    network = TlsNetwork(ca_certificate, certificate, private_key, routes=arguments.routes)
+    sockets = [socket.socket(fileno=each) for each in arguments.descriptors]
+    run_service(arguments.name, lambda: _serve_worker(network, *sockets))
 
 
 if __name__ == "__main__":
-    _run_engine(*sys.argv[1:])
+    _run_engine(msgspec.json.decode(sys.argv[1], type=_Arguments))

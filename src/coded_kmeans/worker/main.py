@@ -52,7 +52,8 @@ def run_worker(config_path: Path) -> None:
     identity = Identity("worker", str(config.index))
     guard = ConfigurationGuard(identity, files.configuration, files.source, files.is_stored, store_configuration)
     paths = config.ca_certificate, config.certificate, config.private_key
-    network = TlsNetwork(*paths, greeting_handler=guard, routes=config.create_routes(cluster))
+    routes = config.create_routes(cluster)
+    network = TlsNetwork(*paths, greeting_handler=guard, routes=routes)
 
     def count_sharing_members() -> int:
         """A spare stores nothing until it replaces one of the initial members."""
@@ -64,7 +65,8 @@ def run_worker(config_path: Path) -> None:
         budget_bytes, engine_count = cluster.worker_memory_budget_bytes, config.engine_count
         if engine_count is None:
             engine_count = _choose_default_engine_count(config_path, budget_bytes)
-        engines = EngineOptions(engine_count, functools.partial(ChildProcess, config, network), read_resident_bytes)
+        start_process = functools.partial(ChildProcess, config, routes, network)
+        engines = EngineOptions(engine_count, start_process, read_resident_bytes)
         worker = Worker(
             cluster, config.index, network, objects, get_sharing_count=count_sharing_members, engines=engines
         )
