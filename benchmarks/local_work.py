@@ -42,6 +42,10 @@ from coded_kmeans.worker.pair_keys import PairKeys
 
 POSITION = 0
 SEGMENT_BLOCK_COUNT = 948
+JOB_ID = "0" * 16
+PARAMETERS = JobParameters(
+    cluster_count=64, iteration_count=1, precision_bits=16, lower_bounds=(0.0,) * 32, upper_bounds=(1.0,) * 32
+)
 
 Answer = tuple[int, bytes, Payload]  # Sender, tag, payload.
 
@@ -50,6 +54,7 @@ class EchoChannel:
     """Implements `Channel` for the worker at POSITION."""
 
     session: Session
+    copy_payload: Callable[[Payload], Payload] = bytearray
 
     def __init__(self, group: GroupParameters, objects: dict[str, bytes]) -> None:
         self.group, self.objects = group, objects
@@ -68,19 +73,23 @@ class EchoChannel:
         self.peak_bytes: Counter[str] = Counter()
 
     def send(self, tag: bytes, messages: Iterable[tuple[int, Payload]], stage: str) -> None:
-        start_time, size, sent = time.thread_time(), self.group.size, dict(messages)
-        if len(tag) > TAG_BYTES:
-            answers = self._echo_frames(tag[:PREFIX_BYTES], *HEADER.unpack(tag[PREFIX_BYTES:]), sent)
-        elif stage in ("deal", PAD_STAGE, CHECKSUM_STAGE):
-            # Seeds go to a dealer's successors, so the mirror image has the right sizes.
-            answers = [(dealer, tag, bytes(sent[-dealer % size])) for dealer in range(size)]
-        elif stage == "open to binary" and SEED_BYTES in map(len, sent.values()):
-            answers = self._echo_pivot_deals(tag, bytes(max(sent.values(), key=len)))
-        else:
-            answers = [(sender, tag, bytes(sent[POSITION])) for sender in range(size) if POSITION in sent]
+        start_time = time.thread_time()
+        answers = self.create_answers(tag, dict(messages), stage)
         self._start_time += time.thread_time() - start_time
         if answers:
             asyncio.get_running_loop().call_soon(self._deliver_answers, answers)
+
+    def create_answers(self, tag: bytes, sent: dict[int, Payload], stage: str) -> list[Answer]:
+        """Return the frames that the worker receives because it has sent the payloads in `sent`."""
+        size = self.group.size
+        if len(tag) > TAG_BYTES:
+            return self._echo_frames(tag[:PREFIX_BYTES], *HEADER.unpack(tag[PREFIX_BYTES:]), sent)
+        if stage in ("deal", PAD_STAGE, CHECKSUM_STAGE):
+            # Seeds go to a dealer's successors, so the mirror image has the right sizes.
+            return [(dealer, tag, self.copy_payload(sent[-dealer % size])) for dealer in range(size)]
+        if stage == "open to binary" and SEED_BYTES in map(len, sent.values()):
+            return self._echo_pivot_deals(tag, bytes(max(sent.values(), key=len)))
+        return [(sender, tag, self.copy_payload(sent[POSITION])) for sender in range(size) if POSITION in sent]
 
     def _echo_pivot_deals(self, tag: bytes, shares: bytes) -> list[Answer]:
         group, share = self.group, bytearray(shares[: len(shares) // self._pivot_counts[POSITION]])
@@ -95,7 +104,7 @@ class EchoChannel:
         runs = self._epoch_runs[epoch := run_id // size]
         if flags != REPLY:
             return [
-                (each % size, prefix + HEADER.pack(each, step, flags), bytearray(sent[POSITION]))
+                (each % size, prefix + HEADER.pack(each, step, flags), self.copy_payload(sent[POSITION]))
                 for each in runs
                 if POSITION in sent
             ]
@@ -104,7 +113,7 @@ class EchoChannel:
             return []
         del self._replies[epoch, step]
         tag = prefix + HEADER.pack(epoch * size + POSITION, step, REPLY)
-        return [(sender, tag, bytearray(replies[POSITION])) for sender in random.sample(range(size), size)]
+        return [(sender, tag, self.copy_payload(replies[POSITION])) for sender in random.sample(range(size), size)]
 
     def _deliver_answers(self, answers: list[Answer]) -> None:
         for answer in answers:
@@ -183,25 +192,36 @@ async def run_batches(create_channel: Callable[[], EchoChannel], task: Task, bat
     await asyncio.gather(*(run_task(create_channel(), task) for _ in range(batch_count)))
 
 
-def create_task(kind: str, layout: ShareLayout, row_count: int, objects: dict[str, bytes]) -> Task:
-    """Return a task of `kind`, and add its inputs to `objects`."""
-    group, parameters = layout.group, layout.parameters
-    segments = tuple(f"rows-{index}" for index in range(-(-layout.count_blocks(row_count) // SEGMENT_BLOCK_COUNT)))
-    block_count = len(segments) * SEGMENT_BLOCK_COUNT
+def create_batch(layout: ShareLayout, row_count: int, objects: dict[str, bytes]) -> AssignTask:
+    """Return a batch without stored masks, and add its inputs to `objects`."""
+    segment_count = -(-layout.count_blocks(row_count) // SEGMENT_BLOCK_COUNT)
+    segments, centers = tuple(f"{JOB_ID}/rows-{index}" for index in range(segment_count)), f"{JOB_ID}/centers-0"
     for name in segments:
         shape = layout.get_format("rows", SEGMENT_BLOCK_COUNT).shape
         objects[name] = PRIME_FIELD.sample(RandomStream(), *shape).tobytes()
-    objects["centers"] = np.ones(layout.get_format("centers").shape, np.uint64).tobytes()
-    if kind == "direct":
-        return AssignTask(parameters, segments, block_count, "centers", False, True)
-    mask_format = replace(plan_batch(group, parameters, block_count).mask_format, is_compact="compact" in kind)
+    objects[centers] = np.ones(layout.get_format("centers").shape, np.uint64).tobytes()
+    return AssignTask(layout.parameters, segments, segment_count * SEGMENT_BLOCK_COUNT, centers, False, True)
+
+
+def create_preparation(group: GroupParameters, batch: AssignTask, is_compact: bool) -> PrepareTask:
+    """Return the task that makes the masks of `batch`."""
+    parameters, block_count = batch.parameters, batch.block_count
+    mask_format = replace(plan_batch(group, parameters, block_count).mask_format, is_compact=is_compact)
     mask_format = mask_format.add_label_masks(group, parameters.cluster_count, parameters.label_bits)
-    preparation = PrepareTask(mask_format, plan_batch(group, parameters, block_count, mask_format).object_count)
+    return PrepareTask(mask_format, plan_batch(group, parameters, block_count, mask_format).object_count)
+
+
+def create_task(kind: str, layout: ShareLayout, row_count: int, objects: dict[str, bytes]) -> Task:
+    """Return a task of `kind`, and add its inputs to `objects`."""
+    batch = create_batch(layout, row_count, objects)
+    if kind == "direct":
+        return batch
+    preparation = create_preparation(layout.group, batch, "compact" in kind)
     if "prepare" in kind:
         return preparation
-    asyncio.run(run_task(EchoChannel(group, objects), preparation))
+    asyncio.run(run_task(EchoChannel(layout.group, objects), preparation))
     masks = tuple(name for name in objects if name.startswith("mask"))
-    return AssignTask(parameters, segments, block_count, "centers", False, True, masks, mask_format)
+    return replace(batch, masks=masks, mask_format=preparation.mask_format)
 
 
 def main() -> None:
@@ -216,11 +236,8 @@ def main() -> None:
     arguments = parser.parse_args()
     retain_heap()
     group = choose_groups(arguments.workers, arguments.threshold, arguments.threshold, arguments.workers)[0]
-    parameters = JobParameters(
-        cluster_count=64, iteration_count=1, precision_bits=16, lower_bounds=(0.0,) * 32, upper_bounds=(1.0,) * 32
-    )
     objects: dict[str, bytes] = {}
-    task = create_task(arguments.kind, ShareLayout(group, parameters), arguments.rows, objects)
+    task = create_task(arguments.kind, ShareLayout(group, PARAMETERS), arguments.rows, objects)
 
     def create_channel() -> EchoChannel:
         return EchoChannel(group, dict(objects))
