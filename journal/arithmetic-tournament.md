@@ -1,8 +1,6 @@
 # A tournament whose minima stay in F_p
 
-**State:** built with shared masks, exact and rank-tested, in [`experiments/arithmetic_tournament.patch`](../experiments/arithmetic_tournament.patch).
-It is not in the product, because its masks take twice the disk budget. Apply it with `git apply --3way`, and set `PREFERS_COMPARISON_MASKS` in
-`planning/masks.py`. The patch adds the protocol's description and its privacy conditions to docs/protocol.md.
+**State:** built with shared masks, exact and rank-tested. It is off by default, because its masks take twice the disk budget.
 
 ## Problem and roofline
 

@@ -8,14 +8,17 @@ from msgspec.structs import replace
 from coded_kmeans.api.tasks import PrepareTask
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.coding.lagrange import get_code
+from coded_kmeans.coding.rmfe import ONES
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.assignment import plan_batch
+from coded_kmeans.mpc.masks.comparisons import EXTRA_WORD_BITS, compare_values, get_difference_scale
 from coded_kmeans.mpc.masks.labels import convert_with_label_masks
 from coded_kmeans.mpc.masks.storage import load_stored_masks
 from coded_kmeans.mpc.primitives.sources import encode_constant
-from coded_kmeans.mpc.runtime.program import Program
+from coded_kmeans.mpc.runtime.program import Program, concatenate
 from coded_kmeans.mpc.runtime.session import ProtocolError
+from coded_kmeans.mpc.slices.primitives import reshare
 from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.mpc.slices.runner import run_slices
 from coded_kmeans.planning.programs import build_program
@@ -23,15 +26,17 @@ from tests.corruption.attempts import CLUSTER_COUNT, Scenario
 from tests.masks.support import convert_with_value_masks
 from tests.support.protocol import Faults, Network
 
-SINGLE_WORKER_KINDS = ("triple-product assign", "stored-mask assign", "prepare")
+COMPARISON_KINDS = ("comparison-mask assign", "comparison prepare")
+SINGLE_WORKER_KINDS = ("triple-product assign", "stored-mask assign", "prepare", *COMPARISON_KINDS)
 """The first worker has every role in which they differ from "assign"."""
 SLICED_KINDS = ("assign", *SINGLE_WORKER_KINDS, "compact-mask assign", "validate")
 TASK_KINDS = (*SLICED_KINDS, "update", "transfer", "repair", "binary repair")
 
 
-def create_preparation(group, task, is_compact=False):
+def create_preparation(group, task, kind):
     """Return the task that prepares the masks of the assignment `task`."""
-    mask_format = replace(plan_batch(group, task.parameters, task.block_count).mask_format, is_compact=is_compact)
+    mask_format = plan_batch(group, task.parameters, task.block_count).mask_format
+    mask_format = replace(mask_format, is_compact="compact" in kind, hides_comparisons="comparison" in kind)
     mask_format = mask_format.add_label_masks(group, CLUSTER_COUNT, task.parameters.label_bits)
     return PrepareTask(mask_format, plan_batch(group, task.parameters, task.block_count, mask_format).object_count)
 
@@ -39,18 +44,30 @@ def create_preparation(group, task, is_compact=False):
 class StoredMaskScenario(Scenario):
     def _create_task(self):
         super()._create_task()
-        preparation = create_preparation(self.group, self.task, "compact" in self.kind)
+        preparation = create_preparation(self.group, self.task, self.kind)
         results = Network(self.group).run(lambda group: build_program(group, preparation))
         for name in results[0]:
             self.objects[name] = {position: outputs[name].tobytes() for position, outputs in results.items()}
         self.task = replace(self.task, masks=tuple(results[0]), mask_format=preparation.mask_format)
 
 
+def convert_zeros(zeros, masks):
+    return convert_with_value_masks(zeros, masks), []
+
+
+def compare_with_zero(zeros, masks):
+    """Compare 0 with 0, and -1 with 0. Return bits and a list of values that are zero if both results are right."""
+    zeros, scale = zeros.reshape(-1), get_difference_scale(len(masks.bits) - 1 - EXTRA_WORD_BITS)
+    is_tie_lower, tie_minima = compare_values(zeros, zeros, masks, needs_minima=True)
+    is_lower, minima = compare_values(zeros, zeros - scale, masks, needs_minima=True)
+    return concatenate([is_tie_lower, is_lower + ONES]), [reshare(tie_minima), reshare(minima + scale)]
+
+
 class PreparationScenario(Scenario):
     """Masks are random, so they are right if they convert zeros to zeros in both directions."""
 
     def _create_task(self):
-        self.task = create_preparation(self.group, get_scenario(self.group, "assign", self.down_count).task)
+        self.task = create_preparation(self.group, get_scenario(self.group, "assign", self.down_count).task, self.kind)
         self.objects, self.expected = {}, dict.fromkeys(self._build_program(self.group).outputs)
 
     def _build_conversions(self, group):
@@ -58,8 +75,10 @@ class PreparationScenario(Scenario):
         program = SliceProgram(batch, len(self.expected))
         value_masks, label_masks = load_stored_masks(program, mask_format, list(self.expected), 1, True)
         values = program.load_whole(encode_constant(batch, PRIME_FIELD, 0, mask_format.count_units(group), LANE_COUNT))
+        test_masks = compare_with_zero if mask_format.hides_comparisons else convert_zeros
         labels = program.load_whole(encode_constant(batch, BINARY_FIELD, 0, mask_format.label_unit_count))
-        outputs = [convert_with_value_masks(values, value_masks), convert_with_label_masks(labels, label_masks)]
+        bits, minima = test_masks(values, value_masks)
+        outputs = [bits, concatenate([convert_with_label_masks(labels, label_masks), *minima])]
         batch.outputs = dict(zip([BINARY_FIELD.name, PRIME_FIELD.name], run_slices(program, outputs), strict=True))
         return batch
 
@@ -87,7 +106,7 @@ class PreparationScenario(Scenario):
 
 @functools.cache
 def _get_scenario(group, kind, *arguments):
-    scenario_type = PreparationScenario if kind == "prepare" else StoredMaskScenario if "mask" in kind else Scenario
+    scenario_type = PreparationScenario if "prepare" in kind else StoredMaskScenario if "mask" in kind else Scenario
     return scenario_type(group, kind, *arguments)
 
 

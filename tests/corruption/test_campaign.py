@@ -11,6 +11,8 @@ INJECTION_COUNTS = {
     "stored-mask assign": 20,
     "compact-mask assign": 20,
     "prepare": 15,
+    "comparison-mask assign": 30,
+    "comparison prepare": 15,
     "update": 40,
     "validate": 30,
     "transfer": 110,
@@ -34,6 +36,8 @@ EXPECTED_ROLES = {
     **dict.fromkeys(["repair", "binary repair"], RESHARE_ROLES - {"source"} | {"repair sender", "repair target"}),
     "triple-product assign": FOLLOWER_ROLES | {"message", "leader"},
     "stored-mask assign": {"message", "local", "opener"},
+    "comparison-mask assign": FOLLOWER_ROLES | {"message", "local", "opener", "leader", "gates"},
+    "comparison prepare": FOLLOWER_ROLES | {"message", "local", "opener", "leader", "gates"},
     "compact-mask assign": {"message", "local", "source", "king", "receiver", "anchor"},
     "transfer": RESHARE_ROLES - {"opener", "writer"} | RECEIVING_ROLES,
 }
@@ -41,6 +45,8 @@ DISTINCT_STAGES = {
     "triple-product assign": {"one-hot", "sums"},
     "stored-mask assign": {"read", "mask check"},
     "compact-mask assign": {"unpack"},
+    "comparison-mask assign": {"read", "mask check", "open to binary", "argmin", "minima"},
+    "comparison prepare": {"coordinates", "flips"},
 }
 """Their other stages are those of any assignment."""
 

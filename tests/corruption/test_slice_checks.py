@@ -4,8 +4,9 @@ import pytest
 
 from coded_kmeans.lloyd.assignment import compute_score_weights
 from coded_kmeans.mpc.conversion.coordinates import exchange_tile_coordinates
+from coded_kmeans.mpc.masks.comparisons import compute_comparison_masks
 from coded_kmeans.mpc.masks.coordinates import MaskCoordinates
-from coded_kmeans.mpc.masks.storage import _verify_encodings, prepare_masks
+from coded_kmeans.mpc.masks.storage import _verify_encodings, load_stored_masks, prepare_masks
 from coded_kmeans.mpc.primitives.evaluator import Wires
 from coded_kmeans.mpc.primitives.sources import encode_public
 from coded_kmeans.mpc.primitives.stripes import StripeExchange
@@ -15,6 +16,7 @@ from coded_kmeans.mpc.slices.follower import Follower
 from coded_kmeans.mpc.slices.leader import _decode_replies, _Messages, deal_answers
 from coded_kmeans.mpc.slices.messages import REPLY
 from coded_kmeans.mpc.slices.pads import PadTable, _PadCode
+from coded_kmeans.mpc.slices.retention import RetainedSlots
 from coded_kmeans.mpc.slices.runner import PAD_STAGE, _Inputs, run_slices
 from tests.corruption.campaign import MESSAGE_ROLE
 from tests.corruption.memory import WAITING_ROLE
@@ -221,6 +223,23 @@ BUGS = {
         _verify_encodings,
         {"verify_product_shares(total)": "pass"},
         Injections("prepare", "local", "encode_coordinates"),
+    ),
+    "slots that a leader retains": Bug(
+        RetainedSlots._recall_slots,
+        skip_self_check("a retained opening"),
+        Injections("comparison-mask assign", "leader", "_recall_slots", "retained"),
+    ),
+    "factors of new comparison masks": Bug(
+        compute_comparison_masks,
+        {"verify_shares([each])": "pass"},
+        Injections("comparison prepare", "local", "build_pads", stage="deal"),
+        has_wrong_factor,
+    ),
+    "stored factors of comparison masks": Bug(
+        load_stored_masks,
+        {"verify_shares(factors)": "pass"},
+        Injections("comparison-mask assign", "local", "split_objects", "objects"),
+        has_wrong_factor,
     ),
     "result check of a preparation": Bug(
         prepare_masks, {"verify_shares([part])": "pass"}, Injections("prepare", "local", "_Runner.run", "results")

@@ -11,6 +11,7 @@ from coded_kmeans.lloyd.layout import CountRanges
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.products import multiply_matrices
 from coded_kmeans.lloyd.sums import append_holder_weights, sum_clusters
+from coded_kmeans.mpc.masks.comparisons import ComparisonMasks, find_minimum_index, get_difference_scale
 from coded_kmeans.mpc.masks.direct import convert_in_slices
 from coded_kmeans.mpc.masks.format import STORED_GUARD_BITS, MaskFormat
 from coded_kmeans.mpc.masks.labels import compute_label_masks, convert_with_label_masks
@@ -38,7 +39,9 @@ def _plan_copy(
     group: GroupParameters, parameters: JobParameters, block_count: int, mask_format: MaskFormat | None
 ) -> Slicing:
     if mask_format:
-        return plan_stored_slices(group, mask_format, block_count, parameters.cluster_count)
+        return plan_stored_slices(
+            group, mask_format, block_count, mask_format.count_block_units(parameters.cluster_count)
+        )
     return plan_slices(group, parameters.score_bits, block_count, parameters.cluster_count)
 
 
@@ -72,8 +75,10 @@ def _select_nearest(bits: Sharing) -> Sharing:
     return evaluate_circuit(build_argmin_circuit(cluster_count, bit_count, rounds), bits.swap_axes(0, 1))
 
 
-def _select_nearest_with_masks(scores: Sharing, masks: ValueMasks) -> Sharing:
+def _select_nearest_with_masks(scores: Sharing, masks: ValueMasks | ComparisonMasks) -> Sharing:
     """As `_select_nearest`, for the scaled F_p scores[center, block * lane]."""
+    if isinstance(masks, ComparisonMasks):
+        return find_minimum_index(scores, masks)
     bit_count, cluster_count, block_count = masks.format.bit_count, len(scores), scores.shape[1] // LANE_COUNT
     words = [each.reshape(-1, cluster_count, block_count).swap_axes(0, 1) for each in open_masked_values(scores, masks)]
     scores.program.stage = "argmin"
@@ -114,7 +119,8 @@ def assign_rows(
     own_rows, label_masks = program.load_columns(join_copies(row_copies, slices_per_copy * width), width), None
     if mask_format:
         masks, label_masks = load_stored_masks(program, mask_format, mask_names, slicing.mask_count, needs_totals)
-        weights = [compute_score_weights(each, parameters) * get_scale(bit_count) for each in create_copies(centers)]
+        scale = get_difference_scale(bit_count) if mask_format.hides_comparisons else get_scale(bit_count)
+        weights = [compute_score_weights(each, parameters) * scale for each in create_copies(centers)]
         program.stage = "scores"
         own_weights = program.load(lambda index, *copies: copies[index // slices_per_copy], weights, weights[0])
         labels = _select_nearest_with_masks(multiply_matrices(own_weights, own_rows[:column_count]), masks)

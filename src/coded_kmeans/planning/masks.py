@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.layout import ShareLayout
-from coded_kmeans.mpc.masks.format import MaskFormat, fits_mask
+from coded_kmeans.mpc.masks.format import MaskFormat, fits_comparison_mask, fits_mask
 from coded_kmeans.mpc.slices.agreement import count_epoch_slices
 from coded_kmeans.planning.sizing import choose_batch_sizes, count_batches
 
@@ -23,6 +23,9 @@ MAXIMUM_OBJECTS_PER_BATCH = 128
 """A batch that needs more is far larger than `expected_row_count` implied, and uses no stored masks."""
 MAXIMUM_OBJECTS_PER_GROUP = 50_000
 """Of one job. Every coordinator holds every worker's object names in memory."""
+PREFERS_COMPARISON_MASKS = False
+"""They save 23% of a pass's traffic, but take 2.2 times the disk, and their CPU time is not measured. Turn them on
+where the uplinks limit a pass and the mask budget still covers every pass (journal/arithmetic-tournament.md)."""
 
 
 @dataclass(frozen=True)
@@ -63,7 +66,8 @@ def _list_batch_sizes(block_count: int, segment_block_count: int, block_limit: i
 @functools.lru_cache(256)
 def _bound_pass_objects(plan: MaskPlan, block_count: int) -> int:
     """Return a number of objects that suffices wherever the segments end."""
-    limits, block_units = (plan.segment_block_count, plan.batch_block_limit), plan.layout.parameters.cluster_count
+    limits = plan.segment_block_count, plan.batch_block_limit
+    block_units = plan.mask_format.count_block_units(plan.layout.parameters.cluster_count)
     object_units = plan.mask_format.masks_per_object * plan.mask_format.count_units(plan.layout.group)
     batch_count = count_batches(block_count, *limits)
     counts = {size: plan.count_batch_objects(size) for size in _list_batch_sizes(block_count, *limits)}
@@ -90,5 +94,7 @@ def plan_masks(
     least_count = min(-(-MINIMUM_OBJECT_UNITS // slicing.mask_format.count_units(layout.group)), slicing.slice_count)
     count = max(-(-slicing.slice_count // OBJECTS_PER_BATCH), least_count)
     mask_format = replace(slicing.mask_format, is_compact=cluster.compact_masks, masks_per_object=count)
+    if PREFERS_COMPARISON_MASKS and not cluster.compact_masks:
+        mask_format = replace(mask_format, hides_comparisons=fits_comparison_mask(layout.group, parameters.score_bits))
     mask_format = mask_format.add_label_masks(layout.group, parameters.cluster_count, parameters.label_bits)
     return MaskPlan(layout, mask_format, batch_block_limit, segment_block_count)

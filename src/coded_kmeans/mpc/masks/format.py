@@ -12,6 +12,8 @@ from coded_kmeans.fields.random import SEED_BYTES
 from coded_kmeans.mpc.runtime.dealing import Part
 
 STORED_GUARD_BITS = 2
+SPARE_COMPARISON_BITS = 2
+"""Below the adders of a comparison mask. They absorb the reductions modulo p."""
 WORD_BYTES = 8
 """The stripe code of GF(2**8) transposes the bits of this many bytes."""
 
@@ -26,6 +28,8 @@ class MaskFormat(msgspec.Struct, frozen=True):
     label_unit_count: int = 0
     """The units of label bits that a mask also hides."""
     masks_per_object: int = 1
+    hides_comparisons: bool = False
+    """Whether a unit hides the comparison of two values, as in `comparisons.py`, instead of one value."""
 
     def format_suffix(self, suffix: str = "") -> str:
         """Return the suffix of an object's name. It identifies this format, because no other can read the object."""
@@ -33,8 +37,13 @@ class MaskFormat(msgspec.Struct, frozen=True):
 
     def add_label_masks(self, group: GroupParameters, cluster_count: int, label_bits: int) -> "MaskFormat":
         """Return the format with masks for the labels of its scores. A compact one saves more with further masks."""
-        count = 0 if self.is_compact else -(-self.count_units(group) * label_bits // cluster_count)
+        block_unit_count = self.count_block_units(cluster_count)
+        count = 0 if self.is_compact else -(-self.count_units(group) * label_bits // block_unit_count)
         return msgspec.structs.replace(self, label_unit_count=count)
+
+    def count_block_units(self, cluster_count: int) -> int:
+        """Return the units that one block of rows uses in one pass."""
+        return cluster_count - self.hides_comparisons
 
     @property
     def label_byte_count(self) -> int:
@@ -42,11 +51,12 @@ class MaskFormat(msgspec.Struct, frozen=True):
 
     @property
     def stored_bit_count(self) -> int:
-        return self.bit_count + STORED_GUARD_BITS
+        """The word of a comparison has one guard bit and a sign bit instead, and the bit of its flip follows."""
+        return self.bit_count + STORED_GUARD_BITS + self.hides_comparisons
 
     def count_dealt_bits(self, group: GroupParameters) -> int:
         """Return the width of the adders. It must not exceed PRIME_BITS."""
-        return self.bit_count + group.guard_bits + 1
+        return self.bit_count + group.guard_bits + 1 + self.hides_comparisons
 
     def get_code(self, group: GroupParameters) -> ConversionCode:
         """Return a code whose distance over F_p is above T (leak)."""
@@ -76,7 +86,13 @@ class MaskFormat(msgspec.Struct, frozen=True):
             return self.count_stripe_words(group)[1] * WORD_BYTES * group.stripe_count
         return self.stored_bit_count * self.count_units(group)
 
+    def count_factor_elements(self, group: GroupParameters) -> int:
+        """Return the F_p shares of the two factors of a comparison mask."""
+        return 2 * LANE_COUNT * self.count_units(group)
+
     def _count_encoding_bytes(self, group: GroupParameters, unseeded_count: float) -> int:
+        if self.hides_comparisons:
+            return self.count_factor_elements(group) * PRIME_FIELD.dtype.itemsize
         length, share_bytes = self.get_code(group).length, self.get_prime_part(group).byte_count
         return length * (WORD_BYTES + SEED_BYTES) + round(min(unseeded_count, length) * share_bytes)
 
@@ -105,3 +121,12 @@ class MaskFormat(msgspec.Struct, frozen=True):
 def fits_mask(group: GroupParameters, bit_count: int) -> bool:
     """Return whether values of `bit_count` bits leave a mask its guard bits."""
     return MaskFormat(bit_count, 1).count_dealt_bits(group) <= PRIME_BITS
+
+
+def fits_comparison_mask(group: GroupParameters, bit_count: int) -> bool:
+    """Return whether `group` can compare values whose differences are below `2**bit_count` in magnitude.
+
+    With E = 0, a wrong answer would change the later openings of one run only, whose masks serve all runs (leak).
+    """
+    dealt_bits = MaskFormat(bit_count, 1, hides_comparisons=True).count_dealt_bits(group)
+    return group.surplus_count > 0 and dealt_bits + SPARE_COMPARISON_BITS <= PRIME_BITS

@@ -10,6 +10,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from coded_kmeans.coding.rmfe import ONES
+from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import DIGEST_BYTES, Array, Buffer, Field
 from coded_kmeans.fields.random import SEED_BYTES
 from coded_kmeans.mpc.runtime.dealing import ShareReader
@@ -136,11 +137,13 @@ class Follower:
         if exchange.pads is None:
             return shares
         table = self._tables[exchange.pads.table_index]
-        if exchange.is_opening:  # What remains of the pad is uniform over the kernel of the RMFE's map (leak).
+        if exchange.is_opening:  # What remains of the pad is uniform over the kernel of the slot map (leak).
             (digest,) = table.field.compute_digests((shares,))
             if (difference := table.subtract_mapped_pads(self._leader, exchange.pads, 0, shares, digest)) is None:
                 raise self._session.create_self_check_error("a pad")
-            shares = table.field.multiply(difference[: len(shares)], ONES)
+            shares = difference[: len(shares)]
+            if table.field is BINARY_FIELD:
+                shares = table.field.multiply(shares, ONES)
         if (reply := table.add_pads(self._leader, exchange.pads, shares)) is None:
             raise self._session.create_self_check_error("a pad")
         return reply

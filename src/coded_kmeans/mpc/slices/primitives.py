@@ -2,6 +2,7 @@
 
 import itertools
 from collections.abc import Callable, Generator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -121,40 +122,88 @@ def reshare_slot_sum(values: Sharing) -> Sharing:
     return reshare(values, _add_prime_slots)
 
 
-def open_and_translate(masked: Sharing, direction: Direction) -> Sharing:
-    """Open masked[unit, :] to the leader, and return its degree-D dealing[target row, unit * :] of the translation.
+class RetainedOpening(NamedTuple):
+    """The hops of an opening whose slots its leader retains: the units of each, and their key."""
 
-    In F_p the leader sees whole polynomials. They must be uniform at the product degree, and the same in all runs of
-    the slice (leak). In GF(2**8) they may differ between runs: a fresh pad hides all but the embedded bits (leak).
-    """
+    ranges: list[slice]
+    keys: range
+
+
+def _count_unit_bytes(masked: Sharing, direction: Direction) -> int:
+    target_bytes = direction.target_unit_size * direction.target_field.dtype.itemsize
+    return max(masked.shape[1] * masked.field.dtype.itemsize, target_bytes)
+
+
+def _add_opening(
+    masked: Sharing,
+    direction: Direction,
+    ranges: list[slice],
+    has_pads: bool,
+    retention_keys: Sequence[int] = (),
+    recall_keys: Sequence[int] = (),
+) -> Sharing:
     program, group, row_count = get_slice_program(masked), masked.program.group, direction.target_row_count
-    slot_map = _create_slot_map(masked, reembed_slots) if masked.field is BINARY_FIELD else None
-    target_field, unit_size = direction.target_field, masked.shape[1]
-    unit_bytes = max(unit_size * masked.field.dtype.itemsize, direction.target_unit_size * target_field.dtype.itemsize)
-    ranges = _split_hops(program, len(masked), unit_bytes)
+    map_slots = reembed_slots if masked.field is BINARY_FIELD else keep_slots
+    slot_map, target_field, unit_size = _create_slot_map(masked, map_slots), direction.target_field, masked.shape[1]
 
-    def translate(slots: Array) -> Array:
-        return direction.translate((reembed_slots(slots) if slot_map else slots)[:, None]).reshape(len(slots), -1)
+    def translate(*arrays: Array) -> Array:
+        *retained_slots, slots = arrays
+        return direction.translate(map_slots(slots)[:, None], *retained_slots).reshape(len(slots), -1)
 
     def start(_: Session, shares: Array) -> Transcript:
         element_ranges = [slice(each.start * unit_size, each.stop * unit_size) for each in ranges]
         dealt = yield from _exchange_ranges(np.ascontiguousarray(shares), element_ranges, row_count)
         return [dealt.shares[0].reshape(row_count, -1)]
 
+    counts = [each.stop - each.start for each in ranges]
     exchanges = [
         Exchange(
             program.stage,
             Part(masked.field, count * unit_size, group.product_degree),
             translate,
             (Part(target_field, count * direction.target_unit_size, group.degree, has_secrets=True),),
-            program.pad_layout.reserve_pads(slot_map, count * unit_size) if slot_map else None,
+            program.pad_layout.reserve_pads(slot_map, count * unit_size) if has_pads else None,
             is_opening=True,
+            retention_key=retention_keys[index] if retention_keys else None,
+            recall_key=recall_keys[index] if recall_keys else None,
         )
-        for count in (each.stop - each.start for each in ranges)
+        for index, count in enumerate(counts)
     ]
     shape = row_count, len(masked) * direction.target_unit_size // row_count
     program.add_interaction(start, [masked], [output := Sharing(program, target_field, group.degree, shape)], exchanges)
     return output
+
+
+def open_and_translate(masked: Sharing, direction: Direction) -> Sharing:
+    """Open masked[unit, :] to the leader, and return its degree-D dealing[target row, unit * :] of the translation.
+
+    In F_p the leader sees whole polynomials. They must be uniform at the product degree, and the same in all runs of
+    the slice (leak). In GF(2**8) they may differ between runs: a fresh pad hides all but the embedded bits (leak).
+    """
+    ranges = _split_hops(get_slice_program(masked), len(masked), _count_unit_bytes(masked, direction))
+    return _add_opening(masked, direction, ranges, has_pads=masked.field is BINARY_FIELD)
+
+
+def open_slots(masked: Sharing, direction: Direction) -> Sharing:
+    """As `open_and_translate`, but in both fields a fresh pad of each run hides all but the slots (leak)."""
+    ranges = _split_hops(get_slice_program(masked), len(masked), _count_unit_bytes(masked, direction))
+    return _add_opening(masked, direction, ranges, has_pads=True)
+
+
+def open_and_retain_slots(
+    masked: Sharing, direction: Direction, recalling_direction: Direction
+) -> tuple[Sharing, RetainedOpening]:
+    """As `open_slots`. The leader retains the slots for one `open_and_recall_slots` in `recalling_direction`."""
+    program = get_slice_program(masked)
+    unit_bytes = max(_count_unit_bytes(masked, each) for each in (direction, recalling_direction))
+    ranges = _split_hops(program, len(masked), unit_bytes)
+    keys = range(len(program.exchanges), len(program.exchanges) + len(ranges))
+    return _add_opening(masked, direction, ranges, has_pads=True, retention_keys=keys), RetainedOpening(ranges, keys)
+
+
+def open_and_recall_slots(masked: Sharing, direction: Direction, retained: RetainedOpening) -> Sharing:
+    """As `open_slots`. `direction.translate` also gets the `retained` slots[slot, unit * :] of the same units."""
+    return _add_opening(masked, direction, retained.ranges, has_pads=True, recall_keys=retained.keys)
 
 
 def evaluate_circuit(circuit: Circuit, *inputs: Sharing) -> Sharing:

@@ -38,11 +38,15 @@ class Exchange:
 
     stage: str
     reply: Part
-    translate: Callable[[Array], Array]
+    translate: Callable[..., Array]
     dealings: tuple[Part, ...]
     pads: PadRange | None = None
     is_opening: bool = False
     """Whether the leader learns the mapped slots. The pads then hide only the rest of the polynomials."""
+    retention_key: int | None = None
+    """If set, the leader of an opening retains its slots under this key, for one later exchange of the run."""
+    recall_key: int | None = None
+    """If set, the slots that were retained under this key are the first argument of `translate`."""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -24,6 +24,7 @@ from coded_kmeans.mpc.slices.leader import Leader, deal_answers
 from coded_kmeans.mpc.slices.messages import HEADER, REPLY, REQUEST, SEEDS, SHARES, Frames, RunSchedule, RunSelection
 from coded_kmeans.mpc.slices.pads import PadTable
 from coded_kmeans.mpc.slices.program import Load, SliceProgram
+from coded_kmeans.mpc.slices.retention import RetainedSlots
 
 PAD_STAGE = "slices"
 LEADER_THREAD_DIVISOR = 16
@@ -241,7 +242,7 @@ class _Runner:
         session, exchanges = self._session, self._program.exchanges
         leader, has_quorum = self._leaders[run_id] = Leader(session.group, session.position, exchanges), asyncio.Event()
         self._send_frames(run_id, leader.start())
-        for step, exchange in enumerate(exchanges):
+        for step, exchange in enumerate(map(RetainedSlots(session).bind_exchange, exchanges)):
             await has_quorum.wait()
             seeded_positions = leader.choose_seeded_positions()
             create_seeds = functools.partial(self._create_seeds, run_id, step, seeded_positions)
