@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -10,7 +12,7 @@ import msgspec
 import psutil
 
 from coded_kmeans.cluster.launcher import LocalCluster
-from coded_kmeans.evaluation.pauses import PauseSchedule
+from coded_kmeans.evaluation.pauses import PauseSchedule, signal_process_trees
 from tests.sites.network import SiteNetwork, SiteSpec
 from tests.support.etcd import stop_and_delete_members
 
@@ -55,9 +57,15 @@ class SiteCluster:
 
     def pause_workers(self, site_indexes, worker_count=1, interval_seconds=None, seed=0):
         """Return a context in which `worker_count` random workers of the sites are paused."""
-        launchers = [LocalCluster(self.get_bundle(host)) for host in self.hosts if host[0] in site_indexes]
-        workers = [psutil.Process(each.pid) for launcher in launchers for each in launcher.get_processes()["workers"]]
+        workers = [each for host in self.hosts if host[0] in site_indexes for each in self._list_workers(host)]
         return PauseSchedule(worker_count, interval_seconds, seed).pause_workers(workers)
+
+    def kill_workers(self, host):
+        """Their connections close at once. `start_hosts` restarts them."""
+        signal_process_trees(psutil.Process.kill, self._list_workers(host))
+
+    def _list_workers(self, host):
+        return [psutil.Process(each.pid) for each in LocalCluster(self.get_bundle(host)).get_processes()["workers"]]
 
     def run_job(self, row_count=200, feature_count=2, cluster_count=2, iteration_count=1, **options):
         """Run a job on synthetic rows. Return the report of `benchmark`, which compares it with the reference."""
@@ -68,6 +76,33 @@ class SiteCluster:
             **options,
         )
         return json.loads(result.stdout)
+
+    def run_timed_job(self, arguments, window, timeout_seconds):
+        """As `run_job`, with the `arguments` of timed_job.py. The context `window` lasts from the seal to the end."""
+        script = self._program.with_name("python"), "-P", Path(__file__).with_name("timed_job.py")
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        log_path = self.get_bundle(next(iter(self.hosts))) / "client.log"
+        with (
+            log_path.open("w") as log_file,
+            self.network.start_command(CLIENT_SITE_INDEX, 1, *script, *arguments, stderr=log_file, **pipes) as process,
+            contextlib.ExitStack() as cleanup,
+        ):
+
+            def read_line():
+                if not (line := process.stdout.readline()):
+                    reason = f"status {process.wait()}" if timer.is_alive() else f"a timeout of {timeout_seconds} s"
+                    raise RuntimeError(f"the job ended with {reason}: {log_path.read_text()[-2000:]}")
+                return line
+
+            (timer := threading.Timer(timeout_seconds, process.kill)).start()
+            cleanup.callback(timer.cancel)
+            cleanup.callback(process.kill)
+            read_line()
+            with window:
+                print(file=process.stdin, flush=True)
+                read_line()
+            print(file=process.stdin, flush=True)
+            return json.loads(read_line())
 
 
 def _check_result(result):

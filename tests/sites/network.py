@@ -7,6 +7,7 @@ Host H of site S has the addresses 10.99.S.H and fd77:S::H. Its name hH.sS.test 
 """
 
 import contextlib
+import json
 import os
 import shutil
 import subprocess
@@ -96,9 +97,12 @@ class SiteNetwork(contextlib.ExitStack):
         return self._build_command(self._host_pids[site_index, host_number], *arguments)
 
     def run_command(self, site_index, host_number, *arguments, timeout_seconds=600):
-        environment = {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")}
         command = self.build_command(site_index, host_number, *arguments)
-        return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=timeout_seconds)
+        return subprocess.run(command, env=_get_environment(), capture_output=True, text=True, timeout=timeout_seconds)
+
+    def start_command(self, site_index, host_number, *arguments, **options):
+        command = self.build_command(site_index, host_number, *arguments)
+        return subprocess.Popen(command, env=_get_environment(), text=True, **options)
 
     def set_uplink(self, site_index, megabits_per_second):
         bucket = f"root tbf rate {megabits_per_second}mbit burst {BURST_BYTES} latency {QUEUE_MILLISECONDS}ms"
@@ -109,6 +113,11 @@ class SiteNetwork(contextlib.ExitStack):
         """Return what has left the site, with one set of headers for each offloaded packet."""
         lines = Path(f"/proc/{self._core_pid}/net/dev").read_text().splitlines()
         return next(int(line.split()[1]) for line in lines if line.split()[0] == f"site{site_index}:")
+
+    def read_wire_bytes(self, site_index):
+        """As `read_sent_bytes`, with the headers of every segment, as the uplink's limit counts them."""
+        command = self._build_command(self._router_pids[site_index], "tc", "-s", "-j", "qdisc", "show", "dev", "uplink")
+        return json.loads(subprocess.check_output(command))[0]["bytes"]
 
     def partition_sites(self, first_indexes, second_indexes):
         """Silently drop the packets between the two lists of sites, until `heal_network`."""
@@ -196,6 +205,10 @@ class SiteNetwork(contextlib.ExitStack):
 
     def _run_script(self, pid, *lines):
         subprocess.run(self._build_command(pid, "sh", "-ec", "\n".join(lines)), check=True)
+
+
+def _get_environment():
+    return {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")}
 
 
 def _format_nat_chains(site_index, site):
