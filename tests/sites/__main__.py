@@ -3,7 +3,8 @@
 Every result is compared with the reference. A fault affects the last sites, which run no coordinator. The timed window
 is from the seal to the job's success. `rate_ratio` is the job's rate over that of the latest job without a fault.
 `uplink_utilization` is the mean of the sites without a fault, with all headers. The uplinks are the limit only if
-`cpu_percent` is well below 100. Several copies of this command can run at once, each on its own cores.
+`cpu_percent`, which omits niced processes, is well below 100.
+Several copies of this command can run at once, each on its own cores.
 """
 
 import argparse
@@ -154,9 +155,9 @@ def measure_job(cluster, fault, arguments):
             record_timeline(network, site_indexes, bytes_per_second, window["timeline"]),
         ):
             initial_bytes = statistics.fmean(map(network.read_wire_bytes, site_indexes))
-            psutil.cpu_percent(percpu=True)
+            psutil.cpu_times_percent(percpu=True)
             yield
-            percentages = psutil.cpu_percent(percpu=True)
+            percentages = [each.user + each.system + each.softirq for each in psutil.cpu_times_percent(percpu=True)]
             window["cpu_percent"] = statistics.fmean(percentages[core] for core in psutil.Process().cpu_affinity())
             window["site_bytes"] = statistics.fmean(map(network.read_wire_bytes, site_indexes)) - initial_bytes
         set_uplinks(SETUP_MEGABITS_PER_SECOND)
