@@ -129,8 +129,9 @@ def test_open_job_replaces_degraded_masks_gradually(cluster, single_object_prepa
         assert list_mask_uses(cluster, cluster.finish_job(job_id, "a").job_id) == [True] * 3
 
 
-def test_masks_outlast_an_outage_during_which_they_lack_a_quorum():
+def test_masks_outlast_an_outage_during_which_they_lack_a_quorum(monkeypatch):
     """Worker 0 lacks the masks, which S = 3 tolerates. Workers 7 to 9 are silent for longer than every timeout."""
+    monkeypatch.setattr(pool, "MAXIMUM_CATCH_UP_SECONDS", CATCH_UP_SECONDS)
     with start_cluster(group_size=10, threshold=3) as cluster:
         job_id = create_prepared_job(cluster, iteration_count=1)
         restart_workers(cluster, cluster.workers[:1])
@@ -141,6 +142,20 @@ def test_masks_outlast_an_outage_during_which_they_lack_a_quorum():
         cluster.advance_time(10)
         assert old_names == set(read_masks(cluster.disks[1]))
         assert list_mask_uses(cluster, cluster.finish_job(job_id, "a").job_id) == [True] * 2
+
+
+def test_pauses_longer_than_the_catch_up_time_waste_no_preparation(cluster, single_object_preparations):
+    """One worker is always paused, so a mask is useful only if every worker stores it."""
+    names = set()
+    with pause_workers(cluster.workers[:1]):
+        job_id = cluster.create_job("a", 2, expected_row_count=ROW_COUNT)
+        cluster.advance_time(CATCH_UP_SECONDS + 15)
+    with pause_workers(cluster.workers[1:2]):
+        for _ in range(15):
+            cluster.advance_time(5)
+            names.update(*map(read_masks, cluster.disks))
+        assert list_mask_uses(cluster, cluster.finish_job(job_id, "a").job_id) == [True] * 3
+    assert len(names) == 3
 
 
 @pytest.mark.parametrize("worker_count", [1, 5])

@@ -42,6 +42,8 @@ MAXIMUM_ATTEMPT_COUNT = 16
 DISCARD_SECONDS = 20.0
 """An object of an open job is deleted once it has been lost for this long, while the group had a quorum."""
 MAXIMUM_DELAY_SECONDS = 60.0
+MAXIMUM_CATCH_UP_SECONDS = 600.0
+"""How long a preparation waits for a silent member that is still connected, if no other work needs its memory."""
 ACTIVE_STATES = ("open", "running")
 
 logger = logging.getLogger(__name__)
@@ -76,6 +78,8 @@ class MaskPool:
         """Given to a batch, made by a failed attempt, or evicted for a replacement."""
         self._unusable_since: dict[str, float] = {}
         self._leaders = LeaderPool(has_pending_batches=True)
+        self._lacks_objects = False
+        """Whether an open job needs further preparations, other than for replacements."""
         self._next_start_time = self._next_collection_time = self._delay_seconds = 0.0
 
     def add_masks(self, job_id: str, task: AssignTask, workers: Sequence[int]) -> tuple[AssignTask, set[int]]:
@@ -116,6 +120,7 @@ class MaskPool:
                 with contextlib.suppress(UnavailableError):
                     if self._loop.time() >= self._next_collection_time:
                         self._next_collection_time = self._loop.time() + COLLECTION_SECONDS
+                        self._lacks_objects = any(map(self._needs_first_objects, self.list_open_jobs()))
                         await self._delete_useless_objects()
                     if self._can_start() and await self._confirm_lease():
                         self._start_preparation(tasks)
@@ -139,6 +144,17 @@ class MaskPool:
         if any(each.job.state == "running" and each.job.job_id not in paused_ids for each in jobs):
             return []
         return [each for each in jobs if each.job.accepts_uploads and each.job.parameters.expected_row_count]
+
+    def _list_pending_names(self, job_id: str) -> set[str]:
+        return {name for each in self._preparations if each.attempt.plan.job_id == job_id for name in each.names}
+
+    def _needs_first_objects(self, progress: JobProgress) -> bool:
+        if (plan := get_mask_plan(self._context, progress)) is None:
+            return False
+        supply = measure_supply(self._context, progress, plan, self._group_index)
+        pending_names = self._list_pending_names(progress.job.job_id)
+        names = pending_names.union(supply.complete_names, supply.degraded_names, supply.unavailable_names)
+        return len(names) < supply.reachable_count
 
     def _cancel_preparations(self) -> None:
         """One that only waits for members uses little, and goes on while its job runs."""
@@ -179,7 +195,7 @@ class MaskPool:
             return None
         supply = measure_supply(context, progress, plan, self._group_index)
         pending = {name for each in self._preparations for name in each.names}
-        missing_count = supply.needed_count - len(supply.complete_names | {name for name in pending if job_id in name})
+        missing_count = supply.needed_count - len(supply.complete_names | self._list_pending_names(job_id))
         if (count := min(missing_count, plan.count_attempt_objects())) <= 0:
             return None
         if supply.free_count <= 0 and not pending:
@@ -232,23 +248,30 @@ class MaskPool:
     async def _wait_for_members(self, attempt: Attempt) -> None:
         """Keep the attempt's messages queued for paused members, so that they obtain the masks too.
 
-        The attempt keeps its memory, so a slow member delays the group's tasks no longer than a silent one.
+        The attempt keeps its memory, so a slow member delays the group's tasks no longer than a silent one. Beyond
+        CATCH_UP_SECONDS of silence it also yields to first preparations. It does not yield to replacements: under long
+        rotating pauses, each would lack other members and be replaced in turn.
         """
         preemption_time = self._loop.time() + CATCH_UP_SECONDS
         plan, registry, progress, progressed_at = attempt.plan, self._context.registry, -1, self._loop.time()
         while self._loop.time() < progressed_at + CATCH_UP_SECONDS:
             ended = attempt.list_workers(attempt.state.finished | attempt.state.failed)
-            awaited = set(registry.get_responsive_workers(plan.workers, CATCH_UP_SECONDS)).difference(ended)
-            heartbeats = [registry.links[index].heartbeat for index in awaited]
-            counters = [
-                each.progress.get(plan.attempt_id, 0)
-                for each in heartbeats
+            connected = set(registry.get_responsive_workers(plan.workers, MAXIMUM_CATCH_UP_SECONDS)).difference(ended)
+            heartbeats = {index: registry.links[index].heartbeat for index in connected}
+            counters = {
+                index: each.progress.get(plan.attempt_id, 0)
+                for index, each in heartbeats.items()
                 if each.incarnation in plan.incarnations and not each.write_error
-            ]
-            if not counters or (self._loop.time() > preemption_time and self._has_tasks()):
+            }
+            are_absent = not registry.get_responsive_workers(list(counters), CATCH_UP_SECONDS)
+            if not counters or (are_absent and self._lacks_objects):
                 return
-            if sum(counters) != progress:
-                progress, progressed_at = sum(counters), self._loop.time()
+            if (are_absent or self._loop.time() > preemption_time) and self._has_tasks():
+                return
+            if sum(counters.values()) != progress or len(registry.get_responsive_workers(list(counters))) < len(
+                counters
+            ):
+                progress, progressed_at = sum(counters.values()), self._loop.time()
             await asyncio.sleep(POLL_SECONDS)
 
     async def _delete_useless_objects(self) -> None:
