@@ -106,18 +106,6 @@ per comparison that no other worker may ever have: `sqrt(a * a)`, and the differ
 Predicted, with label masks: 90 GB with corrections for the 120 planned leaders, and 103 GB for all 150. A correction needs only its top 6 bytes, which gives 96 GB.
 Spare masks also raise the preparation's traffic by up to a quarter.
 
-### Scores' width from each feature's bounds
-
-The tournament needs only a bound on the differences, which it takes from `MaskFormat.bit_count`. With 4 amounts and 28 flags, the bounds give 34 bits in place of 37,
-or about 410 B less. **But two things must change first, or results would.**
-
-1. Centers leave their features' bounds. The perturbation reflects into the widest range only. With those features, uniform rows and k = 64, all 1,792 flag
-   coordinates of `C_0` exceeded their bound of 1, up to 3,316. A small cluster keeps such a center, and warm starts inherit it. So the narrow width is safe
-   only for centers from a file, unless a new seeding version reflects into each feature's range.
-2. Validation proves only that a value is below `2**b`. It must prove each feature's own width, which the bound must then use, and older uploads keep the wide one.
-
-The seeding's widths must stay as they are, because its dropped bits decide `C_0`. Masks are prepared before the cutoff, so the width must be fixed at creation.
-
 ### A first pass before the cutoff
 
 With known initial centers, a batch of whole acknowledged segments of one upload can run early, since labels and totals are per batch. A withdrawal deletes

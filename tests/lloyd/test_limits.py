@@ -22,7 +22,7 @@ def test_worst_case_scores_and_dividends_fit_their_widths(precision_bits):
     maximum = 2**precision_bits - 1
     # A term is convex in the center and linear in the row, so its maximum is at a corner.
     coordinates = range(maximum + 1) if precision_bits <= 7 else (0, 1, maximum // 2, maximum - 1, maximum)
-    terms = [row * (maximum + 1 - 2 * center) + center**2 for row in coordinates for center in coordinates]
+    terms = [row * (maximum - 2 * center) + center**2 for row in coordinates for center in coordinates]
     assert min(terms) == 0
     for feature_count in (1, 2, 3, 32, 33, 129, 4096):
         parameters = create_parameters(feature_count, precision_bits=precision_bits)

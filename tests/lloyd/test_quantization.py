@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_parameters
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.lloyd.quantization import check_rows, compute_step, dequantize_centers, quantize_rows
+from coded_kmeans.lloyd.quantization import check_rows, dequantize_centers, quantize_rows
 
 
 def create_parameters(lower_bounds, upper_bounds, precision_bits=4):
@@ -58,7 +58,7 @@ def test_round_trip_error_is_at_most_half_a_step():
     parameters = create_parameters([-8, -1], [8, 1], 16)
     rows = np.random.default_rng(0).uniform([-8, -1], [8, 1], (10_000, 2))
     restored = dequantize_centers(quantize_rows(rows, parameters, "a"), parameters)
-    assert np.abs(restored - rows).max() <= compute_step(parameters) * 0.500001
+    assert np.abs(restored - rows).max() <= parameters.step * 0.500001
 
 
 @pytest.mark.parametrize("function", [check_rows, quantize_rows])

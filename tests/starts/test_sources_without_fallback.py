@@ -9,7 +9,7 @@ import pytest
 from coded_kmeans.coordinator.handlers import creation
 from coded_kmeans.lloyd.reference import Reference
 from tests.simulation.recovery import start_recovery_cluster
-from tests.starts.support import create_job, set_seeding_version
+from tests.starts.support import create_job, create_reference, set_seeding_version
 from tests.starts.test_warm_start import load_source_state
 from tests.support.lloyd_cases import iterate_reference
 
@@ -53,3 +53,25 @@ def test_withheld_center_is_perturbed_as_in_the_reference(tmp_path, release_size
         distance = np.abs(expected.centers - source.centers).max()
         assert 0 < distance <= 8 if is_offset_small else distance > 32
         run_job(cluster, job, uploads, expected)
+
+
+def test_chain_from_an_earlier_version_keeps_its_centers_within_narrow_bounds(tmp_path):
+    """`minimum_cluster_size` keeps the source's perturbed centers, which exceed the bounds of the flags."""
+    limits = [255, 200, 1, 1]
+    rows = np.random.default_rng(0).integers(np.add(limits, 1), size=(40, len(limits)))
+    uploads = {"a": rows[:25], "b": rows[25:]}
+    options = {"cluster_count": 3, "feature_count": 4, "iteration_count": 1, "upper_bounds": limits}
+    options |= {"minimum_cluster_size": 14}
+    job = create_job(**options)
+    job = replace(job, parameters=set_seeding_version(job.parameters, 2))
+    reference = create_reference(job.parameters, list(uploads.values()))
+    with start_recovery_cluster() as cluster:
+        with mock.patch.object(creation, "SEEDING_VERSION", 2):
+            job_id = run_job(cluster, job, uploads, reference)
+        assert (reference.quantized_centers > limits).any()
+        for _ in range(2):
+            source_job, job = job, create_job(**options, initial_centers_from_job=job_id)
+            reference = load_source_state(tmp_path, job, source_job, ["a", "b"], reference, uploads)
+            assert (reference.quantized_centers <= limits).all()
+            assert (reference.fallback.quantized_centers <= limits).all()
+            job_id = run_job(cluster, job, uploads, reference)

@@ -11,7 +11,7 @@ from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import create_transformer
 from coded_kmeans.lloyd.layout import WITHHELD
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.lloyd.quantization import compute_step, dequantize_centers, quantize_rows
+from coded_kmeans.lloyd.quantization import dequantize_centers, quantize_rows
 from coded_kmeans.lloyd.reference import Reference
 from coded_kmeans.lloyd.transforms import RowTransformer
 
@@ -71,7 +71,7 @@ def _read_source_blocks(
 
 class Scorer:
     def __init__(self, parameters: JobParameters, quantized_centers: NDArray[np.int64]) -> None:
-        self._parameters, self._step = parameters, compute_step(parameters)
+        self._parameters, self._step = parameters, parameters.step
         self._clusters = np.flatnonzero(quantized_centers[:, 0] != WITHHELD).astype(np.int32)
         self._centers = dequantize_centers(quantized_centers[self._clusters], parameters)
         if cluster_count := len(self._clusters):

@@ -4,6 +4,8 @@ import functools
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import numpy as np
+
 from coded_kmeans.circuits.tournament import build_argmin_circuit, build_masked_argmin_circuit, plan_tournament
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
@@ -21,7 +23,7 @@ from coded_kmeans.mpc.masks.values import ValueMasks, get_scale, open_masked_val
 from coded_kmeans.mpc.primitives.opening import verify_shares
 from coded_kmeans.mpc.primitives.recomputation import create_copies, join_copies, merge_copies, merge_stacked_copies
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
-from coded_kmeans.mpc.primitives.sources import encode_constant
+from coded_kmeans.mpc.primitives.sources import encode_constant, generate_constants
 from coded_kmeans.mpc.runtime.program import Sharing, concatenate, rearrange
 from coded_kmeans.mpc.slices.primitives import evaluate_circuit, get_depth_price, reshare_bits
 from coded_kmeans.mpc.slices.program import SliceProgram
@@ -57,14 +59,16 @@ def plan_batch(
 
 
 def compute_score_weights(centers: Sharing, parameters: JobParameters) -> Sharing:
-    """Return the degree-D weights[center, feature + weight], which are `(2**b - 2 c, |c|**2)`.
+    """Return the degree-D weights[center, feature + weight], which are `(limits - 2 c, |c|**2)`.
 
-    Their inner product with a row is its score: the squared distance plus a non-negative constant per row.
+    Their inner product with a row is its score: the squared distance plus a constant per row. A feature adds between 0
+    and the square of its entry of `coordinate_limits`, if neither the row nor the center exceeds that entry.
     """
     centers.program.stage = "scores"
     norms = reshare((centers * centers).sum(axis=1))
     verify_shares([norms])  # Each worker decodes its share alone, and then uses it as a factor (leak).
-    return concatenate([(1 << parameters.precision_bits) - centers * 2, norms[:, None]], axis=1)
+    limits = generate_constants(centers.program, centers.field, lambda: np.array([parameters.coordinate_limits]))
+    return concatenate([limits - centers * 2, norms[:, None]], axis=1)
 
 
 def _select_nearest(bits: Sharing) -> Sharing:

@@ -6,7 +6,6 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.fields.prime import PRIME_BITS
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.lloyd.quantization import compute_step
 from coded_kmeans.lloyd.transforms import check_transforms, have_same_units
 
 MIN_GUARD_BITS = 1
@@ -51,7 +50,7 @@ def check_parameters(parameters: JobParameters) -> None:
         raise InvalidInputError(f"seed must be between 0 and {MAX_SEED}, got {parameters.seed}")
     if parameters.precision_bits < 1:
         raise InvalidInputError(f"precision_bits must be at least 1, got {parameters.precision_bits}")
-    _check_score_bits(parameters, MIN_GUARD_BITS, "the lowest privacy threshold")
+    _check_distance_bits(parameters, MIN_GUARD_BITS, "the lowest privacy threshold")
     _check_bounds(parameters)
     _check_feature_names(parameters)
     check_transforms(parameters)
@@ -61,7 +60,7 @@ def check_job_limits(parameters: JobParameters, group: GroupParameters, row_coun
     """Raise InvalidInputError if an intermediate value could overflow on `group` with `row_count` rows in total."""
     threshold_description = f"privacy threshold {group.privacy_threshold}"
     if parameters.feature_count >= 1:  # Before check_parameters, whose suggested precision ignores the group.
-        _check_score_bits(parameters, group.guard_bits, threshold_description)
+        _check_distance_bits(parameters, group.guard_bits, threshold_description)
     check_parameters(parameters)
     division_bits = parameters.get_division_bits(row_count)
     excess_bits = division_bits + group.guard_bits - PRIME_BITS
@@ -98,13 +97,13 @@ def check_same_coordinates(parameters: JobParameters, source: JobParameters, sou
         )
 
 
-def _check_score_bits(parameters: JobParameters, guard_bits: int, threshold_description: str) -> None:
-    excess_bits = parameters.score_bits + guard_bits - PRIME_BITS
+def _check_distance_bits(parameters: JobParameters, guard_bits: int, threshold_description: str) -> None:
+    excess_bits = parameters.distance_bits + guard_bits - PRIME_BITS
     if excess_bits > 0:
         raise InvalidInputError(
             f"squared distances would overflow the {PRIME_BITS}-bit field: feature_count {parameters.feature_count} "
-            f"at precision_bits {parameters.precision_bits} needs {parameters.score_bits} bits, plus {guard_bits} for "
-            f"the guard bits of {threshold_description}; "
+            f"at precision_bits {parameters.precision_bits} needs {parameters.distance_bits} bits, "
+            f"plus {guard_bits} for the guard bits of {threshold_description}; "
             f"use precision_bits <= {parameters.precision_bits - (excess_bits + 1) // 2}"
         )
 
@@ -137,7 +136,7 @@ def _check_bounds(parameters: JobParameters) -> None:
                 )
         if lower > upper:
             raise InvalidInputError(f"lower_bounds[{index}] = {lower} exceeds upper_bounds[{index}] = {upper}")
-    if (step := compute_step(parameters)) < sys.float_info.min:
+    if (step := parameters.step) < sys.float_info.min:
         raise InvalidInputError(
             f"the quantization step max(upper_bounds - lower_bounds) / (2**precision_bits - 1) must be at least "
             f"{sys.float_info.min}, got {step}: widen the bounds of at least one feature"

@@ -48,7 +48,7 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
     seed: int = 0
     """Of k-means++. It has no effect on a job that starts from other centers."""
     seeding_version: int = SEEDING_VERSION
-    """Of k-means++ and of warm starts. Only a job that an earlier release created has another one."""
+    """Of k-means++, warm starts and `coordinate_limits`. Only a job that an earlier release created has another one."""
 
     @property
     def feature_count(self) -> int:
@@ -59,9 +59,38 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
         return (self.cluster_count - 1).bit_length()
 
     @property
-    def score_bits(self) -> int:
-        """Every score is below 2**score_bits - 1."""
+    def step(self) -> float:
+        """The real distance between consecutive quantized values, which is the same for all features."""
+        return max(self._list_ranges()) / ((1 << self.precision_bits) - 1)
+
+    def _list_ranges(self) -> list[float]:
+        return [float(upper) - float(lower) for lower, upper in zip(self.lower_bounds, self.upper_bounds, strict=True)]
+
+    @property
+    def coordinate_limits(self) -> tuple[int, ...]:
+        """The highest quantized value of each feature, in every validated row and in every center.
+
+        It is the quantized upper bound. Before seeding version 3, neither the validation nor the start enforces that.
+        """
+        if self.seeding_version < 3:
+            return ((1 << self.precision_bits) - 1,) * self.feature_count
+        step = self.step
+        return tuple(round(each / step) for each in self._list_ranges())
+
+    @property
+    def has_narrow_features(self) -> bool:
+        """Whether `precision_bits` alone does not imply `coordinate_limits`."""
+        return min(self.coordinate_limits) < (1 << self.precision_bits) - 1
+
+    @property
+    def distance_bits(self) -> int:
+        """The width of a squared distance between any two points of `precision_bits` bits per feature."""
         return 2 * self.precision_bits + (self.feature_count - 1).bit_length()
+
+    @property
+    def score_bits(self) -> int:
+        """Every score is below 2**score_bits - 1. This never exceeds `distance_bits`."""
+        return (sum(limit**2 for limit in self.coordinate_limits) + 1).bit_length()
 
     @property
     def has_fallback_centers(self) -> bool:

@@ -4,6 +4,7 @@ Every q is in [0, M], M = 2**precision_bits - 1, by construction. Rounding is mo
 has 0 <= x - lower_bound <= R in float64, where R is the largest feature range. `check_parameters` ensures that R is
 finite and that step = R / M is a normal number, so each of the two divisions has a relative error of at most 2**-53.
 The quotient is therefore below M * (1 + 2**-51), which rounds to at most M because M < 2**30.
+For the same reason, q is at most the quantized upper bound, which is its feature's entry of `coordinate_limits`.
 """
 
 from typing import Any
@@ -16,12 +17,6 @@ from coded_kmeans.lloyd.parameters import JobParameters
 
 NUMERIC_KINDS = "biuf"
 """The accepted values of `dtype.kind`: boolean, signed integer, unsigned integer and floating point."""
-
-
-def compute_step(parameters: JobParameters) -> float:
-    """Return the real distance between consecutive quantized values, which is the same for all features."""
-    bounds = zip(parameters.lower_bounds, parameters.upper_bounds, strict=True)
-    return max(float(upper) - float(lower) for lower, upper in bounds) / ((1 << parameters.precision_bits) - 1)
 
 
 def remove_mask(rows: NDArray[Any], source_name: str) -> NDArray[Any]:
@@ -76,13 +71,13 @@ def quantize_rows(
     if parameters.clip:
         np.clip(values, parameters.lower_bounds, parameters.upper_bounds, out=values)
     values -= np.array(parameters.lower_bounds, np.float64)
-    values /= compute_step(parameters)
+    values /= parameters.step
     np.rint(values, out=values)
     return values.astype(np.int64).view(np.uint64)  # The signed conversion is faster than the unsigned one.
 
 
 def dequantize_centers(quantized: NDArray[np.integer[Any]], parameters: JobParameters) -> NDArray[np.float64]:
-    return np.array(parameters.lower_bounds, np.float64) + quantized.astype(np.float64) * compute_step(parameters)
+    return np.array(parameters.lower_bounds, np.float64) + quantized.astype(np.float64) * parameters.step
 
 
 def format_position(source_name: str, row_index: int, column_index: int, feature_name: str | None = None) -> str:

@@ -113,6 +113,7 @@ class Reference:
     ) -> None:
         """Replace withheld and empty centers, as a warm start from a job with these `cluster_counts`."""
         parameters, centers, source_fallback = self._parameters, self.quantized_centers, self.fallback
+        np.minimum(centers, parameters.coordinate_limits, out=centers)  # An earlier version's centers may exceed them.
         sample = draw_sample(parameters, uploads, self._quantize_rows, is_reseeding=True)
         large_counts = None if source_counts is None else source_counts * (source_counts >= large_cluster_size)
         may_be_row = self.is_withheld | (True if large_counts is None else large_counts == 0)

@@ -6,13 +6,14 @@
 | Weights minus their public pattern, and the padding rows, are zero | Each real row counts once, and no other does |
 | Random subset sums equal the recomposition of their `w` converted bits | Every value is in `(-2**w, 2**w)` |
 | Each value, converted at the same width `w`, has no bit from `b` upwards | It is in `[0, 2**b)` modulo `2**w` |
+| With narrow features, its `b` low bits do not exceed its feature's limit | No score exceeds `score_bits` |
 
 If a value is outside `(-2**w, 2**w)`, a sum with it and the same sum without it cannot both be in `[0, 2**w)`. A value
 that passes both tests is thus `low + h * 2**w`, with `-1 <= low <= 2**b` and `h` in -1, 0 or 1. A set has at most
 `2**(w - b - 1)` values, and its size is added to its sums, so a sum is in range only if its `h` add up to zero. Any
 invalid value therefore fails each sum with probability 1/2. A wrong upload passes with probability below 2**-43.
 
-The workers learn only the verdict of the first test, of the next two together, and of the last.
+The workers learn only the verdict of the first test, of the next two together, and of the last two together.
 """
 
 import functools
@@ -20,22 +21,29 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from coded_kmeans.circuits.arithmetic import compare_words
+from coded_kmeans.circuits.builder import CircuitBuilder
+from coded_kmeans.circuits.schedule import compile_circuit
 from coded_kmeans.coding.error_location import find_wrong_positions
 from coded_kmeans.coding.group import LANE_COUNT, SURPLUS_COUNT, GroupParameters
+from coded_kmeans.coding.rmfe import ONES
 from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ShareLayout
+from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.update import recompose_bits
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.masks.direct import convert_in_slices
 from coded_kmeans.mpc.masks.slicing import plan_slices
 from coded_kmeans.mpc.primitives.opening import compress, require_zero, verify_shares, verify_staged_shares
-from coded_kmeans.mpc.primitives.sources import encode_public, sample_challenge
+from coded_kmeans.mpc.primitives.sources import encode_public, generate_constants, sample_challenge
 from coded_kmeans.mpc.runtime.codeword import Codeword
-from coded_kmeans.mpc.runtime.program import Sharing, compute, pad_rows
+from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate, pad_rows
 from coded_kmeans.mpc.runtime.session import ProtocolError, Session
-from coded_kmeans.mpc.slices.primitives import reshare
+from coded_kmeans.mpc.slices.primitives import evaluate_circuit, reshare
 from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.mpc.slices.runner import run_slices
 
@@ -100,13 +108,31 @@ def _compute_subset_sums(sets: Sharing) -> Sharing:
     return (sums + sets.shape[1]).reshape(-1, LANE_COUNT)
 
 
-def _combine_high_bits(values: Sharing, bit_count: int, first_bit: int) -> Sharing:
-    """Convert values[unit, lane] in slices. Return random combinations[slice, :] of their bits from `first_bit` up."""
+def _embed_limits(parameters: JobParameters, block_count: int) -> Array:
+    """Return the bits[bit, feature * block] of the features' limits, in all lanes."""
+    bits = np.array(parameters.coordinate_limits) >> np.arange(parameters.precision_bits)[:, None] & 1
+    return np.repeat((bits * ONES).astype(np.uint8), block_count, axis=1)
+
+
+def _find_values_above_limits(program: SliceProgram, bits: Sharing, parameters: JobParameters, count: int) -> Sharing:
+    """Return is_above[1, unit] for a slice's bits[bit, unit] of the batch's `count` units, ordered by feature."""
+    embed_limits = functools.partial(_embed_limits, parameters, count // parameters.feature_count)
+    limits = program.load_columns(generate_constants(program.batch, BINARY_FIELD, embed_limits), bits.shape[1])
+    builder = CircuitBuilder(2 * len(bits))
+    circuit = compile_circuit(builder, [compare_words(builder, *builder.split_inputs(len(bits)))])
+    return evaluate_circuit(circuit, bits, limits)
+
+
+def _combine_excess_bits(values: Sharing, bit_count: int, parameters: JobParameters) -> Sharing:
+    """Convert values[unit, lane] in slices. Return random combinations[slice, :] of the bits that must be zero."""
     batch, slicing = values.program, plan_slices(values.program.group, bit_count, len(values), 1)
     program = SliceProgram(batch, slicing.slice_count)
-    bits = convert_in_slices(program, values.reshape(1, -1), slicing)
-    program.stage = "range check"
-    combinations = compress(bits[first_bit:], lambda _, *shape: program.load_whole(sample_challenge(batch, *shape)))
+    bits = convert_in_slices(program, values.reshape(1, -1), slicing)[:, 0]
+    program.stage, excess_bits = "range check", bits[parameters.precision_bits :]
+    if parameters.has_narrow_features:
+        is_above = _find_values_above_limits(program, bits[: parameters.precision_bits], parameters, len(values))
+        excess_bits = concatenate([excess_bits, is_above])
+    combinations = compress(excess_bits, lambda _, *shape: program.load_whole(sample_challenge(batch, *shape)))
     (results,) = run_slices(program, [reshare(combinations)])
     batch.stage = "range check"
     verify_shares([results])  # They become factors of the zero test (leak).
@@ -126,11 +152,13 @@ def validate_rows(rows: Sharing, layout: ShareLayout, row_counts: Sequence[int])
     bit_count = precision_bits + 1 + set_bits
     errors = _list_pattern_errors(rows, layout, row_counts)
     sums = _compute_subset_sums(pad_rows(values, 1 << set_bits))
-    high_bits = _combine_high_bits(values, bit_count, precision_bits)
+    excess_bits = _combine_excess_bits(values, bit_count, layout.parameters)
     errors.append(recompose_bits(convert_to_prime(convert_to_binary(sums, bit_count))) - sums.reshape(-1))
     range_text = f"outside the range of precision_bits {precision_bits}"
+    if layout.parameters.has_narrow_features:
+        range_text += ", or above its feature's upper bound"
     program.stage = "verdict"
     require_zero(
         errors, functools.partial(InvalidUploadError, f"a weight or a padding row is wrong, or a value is {range_text}")
     )
-    require_zero([high_bits], functools.partial(InvalidUploadError, f"a value is {range_text}"))
+    require_zero([excess_bits], functools.partial(InvalidUploadError, f"a value is {range_text}"))

@@ -21,6 +21,7 @@ from coded_kmeans.api.tasks import (
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
 from coded_kmeans.lloyd.release import build_release
+from coded_kmeans.lloyd.seeding.comparison import clamp_coordinates
 from coded_kmeans.lloyd.seeding.order import compare_pairs, sort_samples
 from coded_kmeans.lloyd.seeding.perturbation import compute_large_cluster_amplitudes, perturb_points
 from coded_kmeans.lloyd.seeding.plan import SeedingPlan
@@ -281,10 +282,18 @@ def _add_reseeding(program: Program, task: ReseedTask) -> dict[ObjectKind, Shari
 
 
 def _add_copy(program: Program, task: CopyTask) -> dict[ObjectKind, Sharing]:
-    """A source with fewer surplus answers has a higher degree, at most the product degree. A reshare lowers it."""
+    """A source with fewer surplus answers has a higher degree, at most the product degree. A reshare lowers it.
+
+    A source without fallback centers has an earlier seeding version, so its centers may exceed `coordinate_limits`.
+    """
     layout, program.stage = ShareLayout(program.group, task.parameters), "copy"
     names = zip(COPIED_KINDS, (task.centers, task.release, task.counts, task.fallback), strict=True)
-    return {kind: reshare(program.read_objects([name], *layout.get_format(kind))) for kind, name in names if name}
+    copies: dict[ObjectKind, Sharing] = {
+        kind: reshare(program.read_objects([name], *layout.get_format(kind))) for kind, name in names if name
+    }
+    if task.fallback is None:
+        copies["centers"] = clamp_coordinates(copies["centers"], task.parameters)
+    return copies
 
 
 def add_start_task(program: Program, task: StartTask) -> dict[ObjectKind, Sharing]:

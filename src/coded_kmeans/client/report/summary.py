@@ -19,7 +19,6 @@ from coded_kmeans.client.result import (
 from coded_kmeans.client.scoring import DistanceTotals
 from coded_kmeans.client.transfer.history import History
 from coded_kmeans.lloyd.layout import WITHHELD
-from coded_kmeans.lloyd.quantization import compute_step
 
 REPORT_FORMAT_VERSION = 1
 
@@ -96,7 +95,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
 def create_report(history: History, upload_name: str | None = None, totals: DistanceTotals | None = None) -> Report:
     """`totals` are those of the upload `upload_name` in the last iteration of `history`."""
     centers, parameters = history.quantized_centers, history.parameters
-    step, withheld_clusters = compute_step(parameters), list_withheld_clusters(centers[-1])
+    step, withheld_clusters = parameters.step, list_withheld_clusters(centers[-1])
     shifts = np.full((len(centers), parameters.cluster_count), np.nan)
     for index, (previous, current) in enumerate(itertools.pairwise(centers), 1):
         is_released = (previous[:, 0] != WITHHELD) & (current[:, 0] != WITHHELD)

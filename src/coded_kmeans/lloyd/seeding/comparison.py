@@ -7,8 +7,10 @@ import numpy as np
 from coded_kmeans.circuits.shallow_conversion import build_shallow_conversion_circuit
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import LANE_COUNT
+from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.primitives.sources import encode_constant, generate_constants
 from coded_kmeans.mpc.runtime.program import Sharing, concatenate, pad_rows
 
@@ -50,3 +52,17 @@ def subtract_pairs(keys: Sharing) -> Sharing:
     """
     is_later = generate_constants(keys.program, keys.field, functools.partial(np.tri, len(keys), k=-1))
     return keys[:, None] + is_later - keys[None]
+
+
+def clamp_coordinates(points: Sharing, parameters: JobParameters, dropped_bits: int = 0) -> Sharing:
+    """Return the minimum of points[point, feature] and `parameters.coordinate_limits`, both without `dropped_bits`.
+
+    The result is a public function of `points`, so it reveals nothing that they would not.
+    """
+    if not parameters.has_narrow_features:
+        return points
+    program = points.program
+    limits = generate_constants(program, points.field, lambda: np.array([parameters.coordinate_limits]) >> dropped_bits)
+    excesses = points - limits
+    is_above, program.stage = find_positive(excesses, parameters.precision_bits - dropped_bits), "clamp"
+    return points - reshare(is_above * excesses)

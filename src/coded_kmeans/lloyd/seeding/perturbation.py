@@ -29,7 +29,7 @@ from coded_kmeans.coding.rmfe import EMBED
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.lloyd.seeding.comparison import decompose_words, find_positive
+from coded_kmeans.lloyd.seeding.comparison import clamp_coordinates, decompose_words, find_positive
 from coded_kmeans.lloyd.seeding.plan import (
     COMPARABLE_BITS,
     DISTANCE_RATIO,
@@ -239,4 +239,5 @@ def perturb_points(
     if large_amplitudes is not None:
         terms = _choose_smaller_offsets(terms, own_points, large_amplitudes, plan)
     factors = _derive_factors(sample, points if is_reseeding else None, indexes, plan)
-    return _divide_and_reflect(terms[:, :-2] + reshare(terms[:, -2:-1] * factors), terms[:, -1:], plan)
+    centers = _divide_and_reflect(terms[:, :-2] + reshare(terms[:, -2:-1] * factors), terms[:, -1:], plan)
+    return clamp_coordinates(centers, plan.parameters, plan.dropped_bits)

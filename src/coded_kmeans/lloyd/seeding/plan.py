@@ -128,7 +128,7 @@ class SeedingPlan:
     def dropped_bits(self) -> int:
         """The low bits of each sampled value that are dropped, so that a sum of distances stays comparable."""
         term_count = max(self.row_count, DISTANCE_RATIO) if self.parameters.seeding_version > 1 else self.row_count
-        return max(-((COMPARABLE_BITS - self.parameters.score_bits - term_count.bit_length()) // 2), 0)
+        return max(-((COMPARABLE_BITS - self.parameters.distance_bits - term_count.bit_length()) // 2), 0)
 
     @property
     def coordinate_bits(self) -> int:
@@ -136,7 +136,7 @@ class SeedingPlan:
 
     @property
     def distance_bits(self) -> int:
-        return self.parameters.score_bits - 2 * self.dropped_bits
+        return self.parameters.distance_bits - 2 * self.dropped_bits
 
     @property
     def initial_distance(self) -> int:

@@ -210,4 +210,5 @@ def perturb_points(
                 numerators += (point - cell).sum(axis=0) << OFFSET_BITS
             values = (numerators + divisor // 2) // divisor % (2 * limit)
             centers[index] = np.minimum(values, 2 * limit - 1 - values)
+    np.minimum(centers, np.array(parameters.coordinate_limits) >> plan.dropped_bits, out=centers)
     return centers << plan.dropped_bits
