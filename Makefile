@@ -14,10 +14,17 @@ PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check
 DEPENDENCIES_STAMP := .venv/dependencies.stamp
 # Outside .venv, because the native modules are built in the source tree.
 PACKAGE_STAMP := build/package.stamp
+OPENSSL_PREFIX := .tools/openssl
+OPENSSL_STAMP := $(OPENSSL_PREFIX)/LICENSE.OpenSSL.txt
+# With micromamba, `install` links the wheel's OpenSSL, which is faster than 3.0. An empty value selects the host's.
+STATIC_OPENSSL_PREFIX ?= $(if $(shell command -v micromamba),$(OPENSSL_PREFIX))
 
-.PHONY: install demo test test-fast lint
+.PHONY: install wheel demo test test-fast lint
 
 install: $(PACKAGE_STAMP)
+
+wheel: $(DEPENDENCIES_STAMP) $(OPENSSL_STAMP)
+	scripts/build-wheel $(OPENSSL_PREFIX) dist
 
 demo: install
 	$(BIN)/coded-kmeans demo
@@ -54,6 +61,10 @@ $(DEPENDENCIES_STAMP): requirements.lock
 	$(PIP_INSTALL) --requirement requirements.lock
 	@touch $@
 
+$(OPENSSL_STAMP): scripts/install-openssl
+	scripts/install-openssl "$(CURDIR)/$(OPENSSL_PREFIX)"
+
+$(PACKAGE_STAMP): $(filter $(OPENSSL_STAMP),$(STATIC_OPENSSL_PREFIX)/LICENSE.OpenSSL.txt)
 $(PACKAGE_STAMP): $(DEPENDENCIES_STAMP) pyproject.toml $(wildcard setup.py) $(shell find src -name '*.[ch]')
-	$(PIP_INSTALL) --no-deps --editable .
+	STATIC_OPENSSL_PREFIX="$(STATIC_OPENSSL_PREFIX)" $(PIP_INSTALL) --no-deps --editable .
 	@mkdir -p $(@D) && touch $@

@@ -28,6 +28,7 @@ FAST_MODULES_OF_SLOW_DIRECTORIES = {
 SLOW_MODULES_OF_FAST_DIRECTORIES = {
     "client": ("connections", "operations"),
     "lloyd": ("extreme_sizes", "release", "traffic"),
+    "net": ("wheel",),
     "scheduling": ("faulty_processes", "paused_jobs"),
     "slices": ("batches", "histories"),
     "worker": ("authorization", "engine_processes"),
