@@ -21,7 +21,34 @@ groups:
         expr: max by (group) (coded_kmeans_quorum_margin) <= 0
         for: 1m
         annotations:
-          summary: "Group {{ $labels.group }} has a quorum margin of {{ $value }}. Start or replace its stopped workers."
+          summary: "Group {{ $labels.group }} has a quorum margin of {{ $value }}. `cluster status` names its stopped and unlinked workers."
+      - alert: SiteSlow
+        expr: max by (site) (avg_over_time(coded_kmeans_site_slow[5m])) > 0.5
+        for: 5m
+        annotations:
+          summary: "The links of site {{ $labels.site }} are far slower than the other sites'. Check its uplink and hosts."
+      - alert: SiteLinksFailing
+        expr: max by (site, peer_site) (coded_kmeans_site_failing_links) > 0
+        for: 2m
+        annotations:
+          summary: >-
+            {{ $value }} links between running workers of sites {{ $labels.site }} and {{ $labels.peer_site }} fail. Run
+            `cluster check` on their hosts.
+      - alert: JobPaused
+        expr: max by (job_id) (coded_kmeans_job_paused) == 1
+        for: 2m
+        annotations:
+          summary: "Job {{ $labels.job_id }} is paused. `job status` names the cause."
+      # A coordinator that is cut off from the metadata store sees no progress, so the earliest estimate counts.
+      - alert: JobWillMissWindow
+        expr: >-
+          min by (job_id) (coded_kmeans_job_estimated_finish_timestamp_seconds)
+          - max by (job_id) (coded_kmeans_job_window_end_timestamp_seconds) > 0
+        for: 5m
+        annotations:
+          summary: >-
+            At its current rate, job {{ $labels.job_id }} ends {{ $value | humanizeDuration }} after its window_hours.
+            `cluster status` shows slow sites and absent workers.
       # Ends with a retry, a seal or a deletion, and otherwise after a day.
       - alert: JobFailed
         expr: time() - max by (job_id) (coded_kmeans_job_failure_timestamp_seconds) < 24 * 3600

@@ -8,7 +8,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from coded_kmeans.api.cluster_requests import ClusterStatus
+from coded_kmeans.api.cluster_requests import ClusterStatus, SiteStatus
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, load_config
 from coded_kmeans.cli.output.cluster_status import print_cluster_status
 from coded_kmeans.client.sync_client import Client
@@ -120,11 +120,15 @@ def test_unfinished_and_duplicate_uploads(runner, rows, cluster, monkeypatch):
 
 def test_status_names_faulty_workers_and_wrong_clocks(cluster, monkeypatch, capsys):
     faults = {"suspect_workers": (1,), "excluded_workers": (2,), "clock_skew_seconds": {"coordinator 0": 25200.0}}
-    status = ClusterStatus(((0, 1, 2, 3),), (4,), (0, 1, 2), (0, 1, 2), **faults)
+    rates = {"sent_bytes_per_second": 5e8, "received_bytes_per_second": 1e5, "uplink_megabits_per_second": 1e4}
+    counts = {"worker_count": 3, "responsive_worker_count": 2, "failing_link_counts": {"south": 4}}
+    faults["sites"] = (SiteStatus(name="north", lateness_seconds=4.5, is_slow=True, **rates, **counts),) * 2
+    status = ClusterStatus(((0, 1, 2, 3),), (4,), (0, 1, 2), (0, 1, 2), (-2,), unlinked_workers=(0,), **faults)
     monkeypatch.setattr(Client, "get_cluster_status", lambda _: status)
     print_cluster_status(cluster.directory / "profiles/admin.toml", None, as_json=False)
     lines = [" ".join(line.split()) for line in capsys.readouterr().out.splitlines()]
-    assert lines[0].endswith("SUSPECTS EXCLUDED") and lines[1] == "0 4 3 3 3 1 2"
+    assert lines[0].endswith("SUSPECTS EXCLUDED") and lines[1] == "0 4 3 3 -2 3 0 1 2"
+    assert "north 3 2 4000 0.8 10000 4.50 s SLOW 4 to south" in lines
     assert "coordinator 0 25200" in lines
 
 

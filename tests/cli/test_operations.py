@@ -24,11 +24,13 @@ def test_estimated_finish_is_compared_with_the_window():
     status = SimpleNamespace(
         sealed_at=0.0, ended_at=None, row_count=10, completed_row_passes=10, window_seconds=7200, parameters=parameters
     )
-    assert (
-        dict(list_progress_rows(status, 900))["estimated finish"]
-        == "1970-01-01T01:00:00Z, 60 min before the window ends"
-    )
-    assert dict(list_progress_rows(status, 2700))["estimated finish"] == "1970-01-01T03:00:00Z, 60 min LATE"
+    for finish_time, expected in [
+        (None, "unknown until the first batches have finished"),
+        (3590, "1970-01-01T01:00:00Z, 60 min before the window ends"),
+        (10800, "1970-01-01T03:00:00Z, 60 min LATE"),
+    ]:
+        status.estimated_finish = finish_time
+        assert dict(list_progress_rows(status))["estimated finish"] == expected
 
 
 def test_watch_and_metrics_of_an_unfinished_job(runner):

@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from coded_kmeans.api.control import Heartbeat
 from coded_kmeans.coordinator.handlers.cluster_status import get_cluster_status
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 from tests.coordinator.support import HOLDER_A
@@ -28,9 +29,10 @@ def list_ready_workers(unlinked_workers, expired_workers):
         f"worker {index}": 99.0 if index in expired_workers else 101.0 for index in MEMBERS
     }
     context.registry.get_responsive_workers = lambda indexes: [index for index in indexes if index in MEMBERS]
+    context.list_usable_workers.return_value = list(MEMBERS)
     context.registry.get_responsive_mask = build_mask
     context.registry.links = {
-        index: mock.Mock(heartbeat=mock.Mock(connected_peers=encode_mask(build_mask(peers[index]))))
+        index: mock.Mock(heartbeat=Heartbeat(b"", 0, encode_mask(build_mask(peers[index])), {}, 0.0))
         for index in MEMBERS
     }
     return asyncio.run(get_cluster_status(context, HOLDER_A, mock.Mock(is_in_progress=False))).ready_workers

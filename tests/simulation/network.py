@@ -5,13 +5,14 @@ import bisect
 from collections import Counter, deque
 
 from coded_kmeans.errors import PermissionDeniedError, UnavailableError
-from coded_kmeans.net.interface import TransferCounts
+from coded_kmeans.net.interface import DeliveryState, TransferCounts
 from coded_kmeans.net.peer_certificates import PeerCertificate, PeerCertificates, compute_identity_revocation_id
 from tests.simulation.scheduler import complete_future
 
 CONNECT_TIMEOUT_SECONDS = 10.0
 HANDSHAKE_TIMEOUT_SECONDS = 120.0
 KEEPALIVE_TIMEOUT_SECONDS = 60.0
+SILENT_SECONDS = 10.0
 RECORDED_FRAME_COUNT = 512
 
 
@@ -33,6 +34,7 @@ class Fabric:
         self.connections = {}
         """The open endpoints, as an ordered set."""
         self.blocked_links = Counter()
+        self._block_times = {}
         self.link_restoration_times = {}
         """When each link was last unblocked, or a connection on it was reset."""
         self.duplicate_probability = 0.0
@@ -48,7 +50,14 @@ class Fabric:
 
     def block_links(self, links):
         """Hold the packets on each (sender host, receiver host) link. TCP retransmits them afterwards."""
-        self.blocked_links += Counter(links)
+        links = Counter(links)
+        self._block_times |= {link: self.scheduler.now for link in links if link not in self.blocked_links}
+        self.blocked_links += links
+
+    def is_silent(self, link):
+        """Return whether either direction has been blocked for SILENT_SECONDS."""
+        oldest_time = self.scheduler.now - SILENT_SECONDS
+        return any(each in self.blocked_links and self._block_times[each] <= oldest_time for each in (link, link[::-1]))
 
     def unblock_links(self, links):
         self.blocked_links -= Counter(links)
@@ -106,11 +115,15 @@ class SimulatedConnection:
         self._link = format_host(self.identity), format_host(peer)
         self._is_mesh = self.identity.role == peer.role == "worker"
         self._queue, self._in_flight, self._received = deque(), deque(), deque()
-        self.unacknowledged_bytes = self._read_bytes = self._due_count = 0
+        self.delivered_bytes = self.unacknowledged_bytes = self._read_bytes = self._due_count = 0
         self._arrival_time = 0.0
         self._on_frame = self._on_close = None
         self._fabric.connections[self] = None
         network.peer_certificates.add_connection(self, create_certificate(peer))
+
+    def read_delivery_state(self):
+        backlog_bytes = self.queued_bytes + self.unacknowledged_bytes
+        return DeliveryState(self.delivered_bytes, backlog_bytes, self._fabric.is_silent(self._link))
 
     def start(self, on_frame, on_close):
         if self.is_closed:
@@ -212,6 +225,7 @@ class SimulatedConnection:
             self._fabric.record_stall(self)
             return
         self.remote.unacknowledged_bytes -= self._read_bytes
+        self.remote.delivered_bytes += self._read_bytes
         self._read_bytes = 0
         if self.remote._queue:
             self.remote.loop.call_soon(self.remote._write_frames)

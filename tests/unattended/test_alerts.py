@@ -45,6 +45,34 @@ CASES = {
         },
         {1: [], 2: [{"group": "0"}], 3: [{"group": "0"}], 4: []},
     ),
+    "SiteSlow": (
+        {
+            f'coded_kmeans_site_slow{{site="throttled",{FIRST}}}': "0x4 1 1 1 0 1x10 0x9",
+            f'coded_kmeans_site_slow{{site="throttled",{SECOND}}}': "0x30",
+            f'coded_kmeans_site_slow{{site="brief",{FIRST}}}': "0x4 1 1 1 0x22",
+        },
+        {11: [], 14: [{"site": "throttled"}], 20: [{"site": "throttled"}], 23: []},
+    ),
+    "SiteLinksFailing": (
+        {
+            f'coded_kmeans_site_failing_links{{site="a",peer_site="b",{FIRST}}}': "_ 4x3 stale",
+            f'coded_kmeans_site_failing_links{{site="a",peer_site="b",{SECOND}}}': "_ 3x3 stale",
+            f'coded_kmeans_site_failing_links{{site="a",peer_site="c",{FIRST}}}': "_ 1 stale",
+        },
+        {2: [], 3: [{"site": "a", "peer_site": "b"}], 5: []},
+    ),
+    "JobPaused": (
+        {f'coded_kmeans_job_paused{{job_id="0",{instance}}}': "0 1 0 1x3 0" for instance in (FIRST, SECOND)},
+        {1: [], 4: [], 5: [{"job_id": "0"}], 7: []},
+    ),
+    "JobWillMissWindow": (
+        {
+            f'coded_kmeans_job_window_end_timestamp_seconds{{job_id="0",{FIRST}}}': "14400x20",
+            f'coded_kmeans_job_estimated_finish_timestamp_seconds{{job_id="0",{FIRST}}}': "0 15000 0 15000x6 0",
+            f'coded_kmeans_job_estimated_finish_timestamp_seconds{{job_id="0",{SECOND}}}': "15000x20",
+        },
+        {7: [], 8: [{"job_id": "0"}], 10: []},
+    ),
     "JobFailed": (
         {
             f'coded_kmeans_job_failure_timestamp_seconds{{job_id="kept",{FIRST}}}': "_ 60x1500",
@@ -238,6 +266,7 @@ def incident():
     """A coordinator's samples with every metric that a rule names, the job ids, and a time after the creations."""
     rule_metrics = set(re.findall(r"coded_kmeans_\w+", RULE_FILE.read_text()))
     rule_metrics.remove("coded_kmeans_etcd_member_up")  # This cluster uses SQLite.
+    rule_metrics.remove("coded_kmeans_site_failing_links")  # tests/status has failing links.
     with start_cluster() as cluster:
         cutoff = datetime.now(UTC) + timedelta(hours=2)
         options = {"holders": "a", "required_holders": ["a", "b"], "cutoff": cutoff}
@@ -245,6 +274,7 @@ def incident():
         expire_cutoff(cluster, job_ids["failed"])
         job_ids["running"] = cluster.create_job(500, window_hours=3)
         cluster.admin.seal_job(job_ids["running"])
+        cluster.wait_for_iteration(job_ids["running"], 1)
         deleted_job = cluster.admin.get_status(cluster.create_job(holders=""))
         cluster.admin.delete_job(deleted_job.job_id)
         suspects = {format_suspect_key(1): SuspectRecord("suspect"), format_suspect_key(2): SuspectRecord("excluded")}
@@ -275,6 +305,7 @@ def test_exported_metrics_raise_the_expected_alerts(incident, assert_alerts):
     lasting = [
         {"alertname": "ProcessUnhealthy"},
         {"alertname": "NoQuorumMargin", "group": "0"},
+        {"alertname": "JobPaused", "job_id": job_ids["running"]},
         {"alertname": "WorkerSuspect", "worker": "1"},
         {"alertname": "WorkerExcluded", "worker": "2"},
         {"alertname": "ClockSkew", "clock": "coordinator 0"},

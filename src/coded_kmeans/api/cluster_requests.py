@@ -12,6 +12,25 @@ class GetClusterStatus(Message, frozen=True):
     """Answered by ClusterStatus."""
 
 
+class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """Rates and lateness are averages over about 15 s, of the links between this site's workers and other sites'."""
+
+    name: str
+    worker_count: int
+    """Its group members and spares."""
+    responsive_worker_count: int
+    sent_bytes_per_second: float
+    received_bytes_per_second: float
+    uplink_megabits_per_second: float | None
+    """From `cluster.toml`."""
+    lateness_seconds: float | None
+    """From queueing a byte to its acknowledgement, in the slower direction. None without traffic or workers."""
+    is_slow: bool
+    """Whether `lateness_seconds` is far above that of the median site."""
+    failing_link_counts: dict[str, int]
+    """By the site of the other end, the failing links between responsive members of a group."""
+
+
 class ClusterStatus(Message, frozen=True):
     groups: Groups
     spare_workers: tuple[int, ...]
@@ -22,7 +41,7 @@ class ClusterStatus(Message, frozen=True):
     No link is required to a member whose certificate has expired, if the others are a quorum.
     """
     quorum_margins: tuple[int, ...] = ()
-    """For each group, the responsive, not excluded workers minus the quorum. Jobs pause while one is negative."""
+    """For each group, the responsive workers that are neither excluded nor unlinked, minus the quorum."""
     certificate_expiry_times: dict[str, float] = msgspec.field(default_factory=dict)
     """By `<role> <name>`, for the peers that have connected to the coordinator. Only administrators receive it."""
     cluster_id: str = ""
@@ -38,6 +57,10 @@ class ClusterStatus(Message, frozen=True):
     """Workers that stayed wrong. They count towards the fault threshold until they are replaced or readmitted."""
     clock_skew_seconds: dict[str, float] = msgspec.field(default_factory=dict)
     """By `<role> <name>`, the lead of each clock that differs from the cluster's time by more than 10 s."""
+    unlinked_workers: tuple[int, ...] = ()
+    """One end of each failing link within a group. They count towards the fault threshold."""
+    sites: tuple[SiteStatus, ...] = ()
+    """Only administrators receive them."""
 
     @property
     def worker_indexes(self) -> set[int]:

@@ -191,6 +191,10 @@ class Heartbeat(Message, frozen=True):
     """Its disk may hold records whose digests it has not sent, so it does not count as having reported."""
     engine_count: int = 0
     """The engine processes that it runs, or would start for a plan."""
+    silent_peers: bytes = b""
+    """The bitmap of the peers whose connection in some lane is open, but has delivered nothing for about 10 s."""
+    link_report: bytes = b""
+    """An encoded `LinkReport`, or empty. Only a request for the status decodes it."""
 
 
 class Reported(Message, frozen=True):

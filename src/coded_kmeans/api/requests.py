@@ -69,6 +69,14 @@ class MaskStatus(msgspec.Struct, frozen=True):
     """The predicted `coverage` at the cutoff, at the rate of the last ten minutes. None without a cutoff."""
 
 
+class StartProgress(msgspec.Struct, frozen=True):
+    """The steps towards the initial centers run in this order. A job has either `choosing` or `reseeding`."""
+
+    step: Literal["sampling", "choosing", "reseeding", "perturbing"]
+    completed_count: int
+    total_count: int
+
+
 class JobStatus(Message, frozen=True, kw_only=True):
     job_id: str
     state: JobState
@@ -115,6 +123,10 @@ class JobStatus(Message, frozen=True, kw_only=True):
     excluded_holders: tuple[str, ...] = ()
     """The holders whose own minimums the job does not meet. The seal removes their uploads."""
     is_caller_excluded: bool = False
+    start_progress: StartProgress | None = None
+    """None unless the job has been sealed and lacks its initial centers."""
+    estimated_finish: float | None = None
+    """From the rate of the latest passes. None unless the job runs, and enough batches have finished."""
 
 
 class FindJob(Message, frozen=True):

@@ -42,6 +42,8 @@ class Context:
     """For each lost object, the mask of the workers whose latest inventory lacked it, even if they are down now."""
     unchecked_senders: dict[str, int] = field(default_factory=dict)
     """By object, the bitmap of the senders that failed its repair for lack of a linear checksum."""
+    finish_times: dict[str, float] = field(default_factory=dict)
+    """By job id, the predicted time at which a running job succeeds."""
 
     def get_time(self) -> float:
         """Return seconds since the Unix epoch, for a stamp or a refusal. Decisions need `clock.has_time_passed`."""

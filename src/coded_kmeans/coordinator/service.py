@@ -24,6 +24,7 @@ from coded_kmeans.coordinator.state.cluster.leases import RENEWAL_SECONDS, Lease
 from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
 from coded_kmeans.coordinator.state.cluster.suspects import SuspectTable
 from coded_kmeans.coordinator.state.view import POLL_SECONDS, MetadataView
+from coded_kmeans.coordinator.status.forecaster import Forecaster
 from coded_kmeans.coordinator.waiting import ChangeSignal, repeat_forever
 from coded_kmeans.errors import NotFoundError, UnavailableError
 from coded_kmeans.metadata.interface import MetadataStore
@@ -58,6 +59,7 @@ class Coordinator:
         catalog.fence_write = self._recovery.fence_write
         self._audit_log = AuditLog(self._context, self._recovery.publisher)
         self._handler = RequestHandler(self._context, self._recovery, self._audit_log)
+        self._forecaster = Forecaster(self._context)
         self._deleted_jobs: set[str] = set()
         self._last_creation_time = 0.0
         self.etcd_member_states: dict[str, bool] = {}
@@ -134,6 +136,7 @@ class Coordinator:
 
     async def _update_metrics(self) -> None:
         self._context.clock.log_skews()
+        await self._forecaster.update_finish_times()
         await self._context.suspects.refresh()
         self._last_creation_time = (await self._context.catalog.read(CREATION_KEY, float))[0] or 0.0
 

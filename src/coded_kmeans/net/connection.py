@@ -6,11 +6,13 @@ all its connections in batches.
 
 import asyncio
 import atexit
+import fcntl
 import itertools
 import logging
 import os
 import socket
 import struct
+import termios
 import weakref
 from collections.abc import Callable, Sequence
 
@@ -22,6 +24,7 @@ from coded_kmeans.net.interface import (
     MAXIMUM_HEADER_BYTES,
     MAXIMUM_PAYLOAD_BYTES,
     Buffer,
+    DeliveryState,
     Identity,
     TransferCounts,
 )
@@ -34,6 +37,10 @@ MAXIMUM_UNDELIVERED_BYTES = 16 * 2**20
 """The I/O threads pause while more than this waits for the event loop."""
 TCP_BYTE_COUNTERS = struct.Struct("24xI92xQQ8xI")
 """`tcpi_unacked`, `tcpi_bytes_acked`, `tcpi_bytes_received` and `tcpi_notsent_bytes` of `tcp_info` in <linux/tcp.h>."""
+TCP_DELIVERY_COUNTERS = struct.Struct("2xBB116xQ")
+"""`tcpi_retransmits`, `tcpi_probes` and `tcpi_bytes_acked`. The first two count timeouts since the last response."""
+SILENT_RETRANSMISSION_COUNT, SILENT_PROBE_COUNT = 5, 2
+"""The first takes at least 6 s, and the second 10 s."""
 
 logger = logging.getLogger(__name__)
 
@@ -67,6 +74,13 @@ class TlsConnection:
         tcp_info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_BYTE_COUNTERS.size)
         pending_segment_count, sent_bytes, received_bytes, unsent_bytes = TCP_BYTE_COUNTERS.unpack(tcp_info)
         return TransferCounts(received_bytes, sent_bytes, any((queued_bytes, pending_segment_count, unsent_bytes)))
+
+    def read_delivery_state(self) -> DeliveryState:
+        tcp_info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_DELIVERY_COUNTERS.size)
+        retransmission_count, probe_count, delivered_bytes = TCP_DELIVERY_COUNTERS.unpack(tcp_info)
+        (kernel_bytes,) = struct.unpack("i", fcntl.ioctl(self._socket, termios.TIOCOUTQ, bytes(4)))
+        is_silent = retransmission_count >= SILENT_RETRANSMISSION_COUNT or probe_count >= SILENT_PROBE_COUNT
+        return DeliveryState(delivered_bytes, kernel_bytes + self.queued_bytes, is_silent)
 
     def start(self, on_frame: Callable[[bytes, Buffer], None], on_close: Callable[[], None]) -> None:
         self._attach_stream()

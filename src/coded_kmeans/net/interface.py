@@ -26,6 +26,15 @@ class TransferCounts(NamedTuple):
     """Whether further bytes are queued or unacknowledged."""
 
 
+class DeliveryState(NamedTuple):
+    delivered_bytes: int = 0
+    """Those that the peer's host has acknowledged."""
+    backlog_bytes: int = 0
+    """Those that are queued or unacknowledged."""
+    is_silent: bool = False
+    """The peer's host has ignored retransmissions or keepalive probes for about 10 s. A paused process is not."""
+
+
 class Connection(Protocol):
     """An authenticated stream of frames, ordered within each priority. A frame is a header and a payload."""
 
@@ -42,6 +51,9 @@ class Connection(Protocol):
     @property
     def transfer_counts(self) -> TransferCounts:
         """Partial frames count. All are 0 once the connection is closed."""
+
+    def read_delivery_state(self) -> DeliveryState:
+        """The connection must be open."""
 
     def start(self, on_frame: Callable[[bytes, Buffer], None], on_close: Callable[[], None]) -> None:
         """Begin delivery. `on_frame` owns its payload; an exception from it closes the connection.

@@ -35,8 +35,19 @@ DRAIN_REQUEST, DRAIN_RESPONSE = b"drain?", b"drained"
 """Reserved headers."""
 DRAIN_PRIORITY = 2**63 - 1
 """A marker must not overtake any frame."""
+SAMPLE_SECONDS = 2.0
 
 logger = logging.getLogger(__name__)
+
+
+class LinkSample(NamedTuple):
+    """One connection's `DeliveryState`. `delivered_bytes` are those of the `seconds` since the previous sample."""
+
+    peer_index: int
+    seconds: float
+    delivered_bytes: int
+    backlog_bytes: int
+    is_silent: bool
 
 
 @dataclass(slots=True, eq=False)
@@ -46,6 +57,7 @@ class _Link:
     frame_bytes: int = 0
     is_draining: bool = False
     polled_queued_bytes: int = 0
+    sampled_delivered_bytes: int = 0
 
     @property
     def needs_replacement(self) -> bool:
@@ -117,7 +129,7 @@ class Mesh:
         self._peers: dict[int, _Peer] = {}
         self._is_closed = False
         self._last_connect_time = float("-inf")
-        self._written_bytes = 0
+        self._written_bytes, self._sample_time = 0, float("-inf")
         self.sent_bytes = 0
         """Bytes of the frames given to connections, including framing. `discard` subtracts the frames it drops."""
 
@@ -190,6 +202,21 @@ class Mesh:
         for link, byte_count in queued_bytes.items():
             link.polled_queued_bytes = byte_count
         return self._written_bytes
+
+    def sample_links(self) -> list[LinkSample]:
+        """Return a sample of each link in use that is not idle, or none within SAMPLE_SECONDS of the previous ones."""
+        now = asyncio.get_running_loop().time()
+        if now < self._sample_time + SAMPLE_SECONDS:
+            return []
+        # A longer interval means that this process was paused, which says nothing about the links.
+        seconds, self._sample_time, samples = min(now - self._sample_time, 2 * SAMPLE_SECONDS), now, []
+        for peer in self._peers.values():
+            if link := peer.get_link():
+                total_bytes, backlog_bytes, is_silent = link.connection.read_delivery_state()
+                delivered_bytes, link.sampled_delivered_bytes = total_bytes - link.sampled_delivered_bytes, total_bytes
+                if delivered_bytes or backlog_bytes or is_silent:
+                    samples.append(LinkSample(peer.index, seconds, delivered_bytes, backlog_bytes, is_silent))
+        return samples
 
     def close(self) -> None:
         self._is_closed = True

@@ -15,7 +15,7 @@ from coded_kmeans.api.worker_requests import StageMetrics
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.mpc.runtime.step_order import StepOrder
 from coded_kmeans.net.interface import LaneSocket, Network
-from coded_kmeans.net.mesh import Mesh
+from coded_kmeans.net.mesh import LinkSample, Mesh
 from coded_kmeans.worker.attempt import AttemptStore, WorkerAttempt
 from coded_kmeans.worker.engine_messages import AttemptStatus
 from coded_kmeans.worker.router import FrameRouter
@@ -104,6 +104,9 @@ class Engine:
             )
             for each in attempts
         }
+
+    def sample_links(self) -> list[LinkSample]:
+        return [sample for mesh in self._meshes.values() for sample in mesh.sample_links()]
 
     def close(self) -> None:
         for task in self._handshakes:

@@ -8,6 +8,7 @@ from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.control import HEARTBEAT_SECONDS, Decided, EndAttempt, Failed, Finished, Plan, Reported
 from coded_kmeans.api.messages import Message
 from coded_kmeans.api.worker_requests import StageMetrics
+from coded_kmeans.net.mesh import LinkSample
 
 STATUS_SECONDS = HEARTBEAT_SECONDS / 2
 OBJECT_PRIORITY = 1
@@ -87,6 +88,7 @@ class EngineStatus(Message, frozen=True):
     sent_bytes: int
     cpu_seconds: float
     resident_bytes: int
+    link_samples: list[LinkSample] = msgspec.field(default_factory=list)
 
 
 EngineEvent: TypeAlias = StoreCall | EngineStatus | Reported | Finished | Failed

@@ -32,6 +32,7 @@ from coded_kmeans.worker.engine_messages import (
     StoreCall,
 )
 from coded_kmeans.worker.engine_store import serve_store_call
+from coded_kmeans.worker.link_monitor import LinkMonitor
 from coded_kmeans.worker.shares import ShareStore
 
 HUNG_SECONDS = 10.0
@@ -67,6 +68,7 @@ class EngineContext:
     get_resident_bytes: Callable[[], int]
     """Of all the worker's processes."""
     list_revocation_ids: Callable[[], list[str]]
+    link_monitor: LinkMonitor
 
 
 @dataclass
@@ -226,6 +228,7 @@ class EngineSupervisor:
         self._silent_seconds, self._start_count, self.resident_bytes = 0.0, 0, status.resident_bytes
         self.sent_bytes += status.sent_bytes
         self.cpu_seconds += status.cpu_seconds
+        self._context.link_monitor.record_samples(status.link_samples, asyncio.get_running_loop().time())
         for name, stage in status.stages.items():
             self._context.stages[name].seconds += stage.seconds
             self._context.stages[name].sent_bytes += stage.sent_bytes

@@ -40,6 +40,10 @@ RETAINED_FENCE_COUNT = 3
 logger = logging.getLogger(__name__)
 
 
+class StaleGenerationError(RefusedError):
+    """The request is from before the latest fence or reconciliation."""
+
+
 class _GenerationHeader(msgspec.Struct, frozen=True):
     """Some fields of a coordinator's `Generation`."""
 
@@ -109,7 +113,9 @@ class RecordStore:
     def _check_generation(self, generation_number: int) -> None:
         pending_numbers = map(int, list_suffixes(self._pending_names, CLUSTER_SCOPE, "generation"))
         if generation_number < (latest := max((*self._generation_numbers, *pending_numbers), default=0)):
-            raise RefusedError(f"a coordinator uses generation {generation_number}, and the worker knows {latest}")
+            raise StaleGenerationError(
+                f"a coordinator uses generation {generation_number}, and the worker knows {latest}"
+            )
 
     async def store_record(self, message: StoreRecord, data: Buffer, count_digest_messages: Callable[[], int]) -> None:
         """A generation makes the other copies trusted, so it is stored only if its sender has compared all of them."""

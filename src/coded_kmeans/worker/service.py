@@ -36,10 +36,11 @@ from coded_kmeans.api.control import (
     StoreRecord,
     WorkerMessage,
 )
+from coded_kmeans.api.link_reports import list_worker_sites
 from coded_kmeans.api.objects import is_mask_name
 from coded_kmeans.api.records import is_record_name, list_revocation_ids
 from coded_kmeans.api.worker_requests import StageMetrics, WorkerRequest
-from coded_kmeans.errors import CodedKMeansError, UnavailableError
+from coded_kmeans.errors import CodedKMeansError, RefusedError, UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 from coded_kmeans.net.interface import Buffer, Connection, Identity, LaneSocket, Network
 from coded_kmeans.net.rpc import serve_requests
@@ -49,7 +50,8 @@ from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.worker.engine import Engine, compute_early_byte_limit
 from coded_kmeans.worker.engine_messages import Configure, ProcessUsage
 from coded_kmeans.worker.engine_supervisor import EngineContext, EngineProcess, EngineSupervisor
-from coded_kmeans.worker.records import RecordStore
+from coded_kmeans.worker.link_monitor import LinkMonitor
+from coded_kmeans.worker.records import RecordStore, StaleGenerationError
 from coded_kmeans.worker.requests import RequestHandler
 from coded_kmeans.worker.router import FrameRouter
 from coded_kmeans.worker.shares import ShareStore
@@ -114,6 +116,7 @@ class Worker:
         self._router = FrameRouter(compute_early_byte_limit(cluster))
         self._engine = Engine(cluster, index, network, self._router, self._stages, self._broadcast_heartbeat)
         self._mesh = self._engine.get_mesh(0)
+        self._link_monitor = LinkMonitor(list_worker_sites(cluster), index)
         self._supervisors = self._create_supervisors(engines) if engines else []
         self._peak_engine_bytes = 0
         self._handler = RequestHandler(cluster, self._store, self._stages, self.get_sent_bytes, self._get_engine_usage)
@@ -133,6 +136,7 @@ class Worker:
             self._stages,
             measure_resident_bytes,
             self._network.peer_certificates.list_revocation_ids,
+            self._link_monitor,
         )
         return [EngineSupervisor(index, context) for index in range(options.engine_count)]
 
@@ -221,7 +225,8 @@ class Worker:
         attempts = self._engine.poll_attempts(attempt_ids)
         for supervisor in self._supervisors:
             attempts |= supervisor.poll_attempts(attempt_ids)
-        store, now = self._store, self._get_time()
+        store, now, monotonic_time = self._store, self._get_time(), asyncio.get_running_loop().time()
+        self._link_monitor.record_samples(self._engine.sample_links(), monotonic_time)
         # The workers of one file system divide its free space, apart from what admission leaves unused.
         shared_bytes = max(store.free_bytes - store.mask_bytes - RESERVED_DISK_BYTES, 0)
         link.send(
@@ -235,13 +240,15 @@ class Worker:
                 write_error=store.write_error,
                 has_unreadable_objects=store.has_unreadable_objects,
                 has_unread_records=store.has_unreadable_records or bool(self._digest_tasks),
-                monotonic_time=asyncio.get_running_loop().time(),
+                monotonic_time=monotonic_time,
                 highest_rank=max((plan.rank for plan in self._plans.values()), default=(0, 0)),
                 local_progress={attempt_id: each.local_progress for attempt_id, each in attempts.items()},
                 transmitting_attempts=tuple(
                     attempt_id for attempt_id, each in attempts.items() if each.is_transmitting
                 ),
                 engine_count=sum(each.is_usable for each in self._supervisors),
+                silent_peers=self._link_monitor.encode_silent_peers(monotonic_time),
+                link_report=self._link_monitor.encode_report(monotonic_time),
             )
         )
 
@@ -305,18 +312,18 @@ class Worker:
                 self._mesh.maintain(message.worker_indexes)
             case StoreRecord() if is_record_name(message.name):
                 operation = self._records.store_record(message, payload, lambda: link.digest_message_count)
-                self._tasks.create_task(_log_disk_error(operation))
+                self._tasks.create_task(_log_failure(operation))
                 self._add_revocations([message.name])
             case StoreAuditEntries(entries):
-                self._tasks.create_task(_log_disk_error(self._records.audit.store_pending_entries(entries)))
+                self._tasks.create_task(_log_failure(self._records.audit.store_pending_entries(entries)))
             case MergeAuditSegment():
-                self._tasks.create_task(_log_disk_error(self._records.audit.merge_segment(message, payload)))
+                self._tasks.create_task(_log_failure(self._records.audit.merge_segment(message, payload)))
             case ReadRecord():
-                self._tasks.create_task(_log_disk_error(self._send_record(link, message.name)))
+                self._tasks.create_task(_log_failure(self._send_record(link, message.name)))
             case DeleteObjects():
-                self._tasks.create_task(_log_disk_error(self._records.delete_objects(message)))
+                self._tasks.create_task(_log_failure(self._records.delete_objects(message)))
             case DeleteRecords():
-                self._tasks.create_task(_log_disk_error(self._records.delete_records(message)))
+                self._tasks.create_task(_log_failure(self._records.delete_records(message)))
 
     async def _send_record(self, link: _CoordinatorLink, name: str) -> None:
         if is_record_name(name):
@@ -358,9 +365,13 @@ class Worker:
                 link.send(Failed(plan.attempt_id, "a coordinator with a newer lease has taken over the group"))
 
 
-async def _log_disk_error(operation: Awaitable[None]) -> None:
+async def _log_failure(operation: Awaitable[None]) -> None:
     """The coordinator repeats its request until the inventory shows the effect."""
     try:
         await operation
+    except StaleGenerationError as error:  # It follows every fence, until the coordinator has refreshed its view.
+        logger.info("ignored a request: %s", error)
+    except RefusedError as error:
+        logger.warning("refused a request: %s", error)
     except (OSError, CodedKMeansError) as error:
         logger.warning("disk operation failed: %s", error)

@@ -9,6 +9,12 @@ from coded_kmeans.client.sync_client import Client
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 
 WATCH_POLL_SECONDS = 1.0
+START_STEPS = {
+    "sampling": (1, "tasks"),
+    "choosing": (2, "centers"),
+    "reseeding": (2, "rounds"),
+    "perturbing": (3, "centers"),
+}
 _CLEAR_SCREEN = "\x1b[H\x1b[2J"
 
 
@@ -49,9 +55,11 @@ def format_iteration(status: JobStatus) -> str:
 
 
 def _format_start(status: JobStatus) -> str:
-    if status.chosen_center_count is not None:
-        return f"{status.start}, {status.chosen_center_count} of {status.parameters.cluster_count} chosen"
-    return f"job {status.source_job_id}" if status.source_job_id else status.start
+    source = f"job {status.source_job_id}" if status.source_job_id else status.start
+    if not (progress := status.start_progress):
+        return source
+    number, unit = START_STEPS[progress.step]
+    return f"{source}, step {number} of 3: {progress.step}, {progress.completed_count} of {progress.total_count} {unit}"
 
 
 def _format_holder_count(status: JobStatus) -> str:
@@ -84,7 +92,7 @@ def _list_rows(client: Client, status: JobStatus) -> list[tuple[str, object]]:
         ("cutoff", format_time(status.cutoff)),
         ("sealed", format_time(status.sealed_at)),
         ("ended", format_time(status.ended_at)),
-        *list_progress_rows(status, time.time()),
+        *list_progress_rows(status),
     ]
     if status.ended_at is None:
         margins = client.get_cluster_status().quorum_margins
@@ -92,15 +100,17 @@ def _list_rows(client: Client, status: JobStatus) -> list[tuple[str, object]]:
     return [row for row in rows if row[1] is not None]
 
 
-def list_progress_rows(status: JobStatus, now: float) -> list[tuple[str, object]]:
-    """The estimate extrapolates the mean rate since the seal, including pauses. It is rounded up to a minute."""
+def list_progress_rows(status: JobStatus) -> list[tuple[str, object]]:
+    """The estimate is rounded up to a minute, so that `--watch` does not print it every second."""
     if status.sealed_at is None:
         return []
     fraction = status.completed_row_passes / (status.row_count * (status.parameters.iteration_count + 1))
     window_end = status.sealed_at + status.window_seconds
     rows: list[tuple[str, object]] = [("progress", f"{fraction:.1%}"), ("window ends", format_time(window_end))]
-    if status.ended_at is None and fraction:
-        finish = -(-(status.sealed_at + (now - status.sealed_at) / fraction) // 60) * 60
-        relation = "before the window ends" if finish <= window_end else "LATE"
+    if status.estimated_finish is not None:
+        finish = -(-status.estimated_finish // 60) * 60
+        relation = "before the window ends" if status.estimated_finish <= window_end else "LATE"
         rows.append(("estimated finish", f"{format_time(finish)}, {abs(window_end - finish) / 60:.0f} min {relation}"))
+    elif status.ended_at is None:
+        rows.append(("estimated finish", "unknown until the first batches have finished"))
     return rows

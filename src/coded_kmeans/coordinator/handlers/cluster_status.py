@@ -1,10 +1,13 @@
 """The state of the workers, as one coordinator sees it."""
 
+import asyncio
+
 from coded_kmeans.api.cluster_requests import ClusterStatus
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.state.cluster.leases import SKEW_PREFIX
-from coded_kmeans.mpc.runtime.messages import decode_mask
+from coded_kmeans.coordinator.status.links import get_reachable_peers, inspect_links
+from coded_kmeans.coordinator.status.sites import describe_sites
 from coded_kmeans.net.interface import Identity
 
 
@@ -17,25 +20,27 @@ def _get_required_peer_mask(context: Context, members: tuple[int, ...]) -> int:
 
 
 async def get_cluster_status(context: Context, peer: Identity, recovery: Recovery) -> ClusterStatus:
-    await context.view.refresh()
-    await context.suspects.refresh()
+    _, _, skew_records = await asyncio.gather(
+        context.view.refresh(), context.suspects.refresh(), context.catalog.read_range(SKEW_PREFIX, float)
+    )
     cluster, placement, registry = context.cluster, context.view.placement, context.registry
     all_responsive = registry.get_responsive_workers(range(len(context.cluster.worker_addresses)))
     ready = list(set(all_responsive).difference(*placement.groups))  # Spares and replaced workers have no peers.
     for members in placement.groups:
         required = _get_required_peer_mask(context, members)
         for index in registry.get_responsive_workers(members):
-            if not required & ~decode_mask(registry.links[index].heartbeat.connected_peers) & ~(1 << index):
+            if not required & ~get_reachable_peers(registry.links[index].heartbeat) & ~(1 << index):
                 ready.append(index)
     if recovery.is_in_progress:  # A client that waits for readiness sends its first request next.
         ready.clear()
-    published_skews = {name: skew for name, (skew, _) in (await context.catalog.read_range(SKEW_PREFIX, float)).items()}
+    published_skews = {name: skew for name, (skew, _) in skew_records.items()}
+    group_links = inspect_links(context)
     return ClusterStatus(
         groups=placement.groups,
         spare_workers=placement.spare_workers,
         responsive_workers=tuple(all_responsive),
         ready_workers=tuple(sorted(ready)),
-        quorum_margins=tuple(map(context.get_quorum_margin, range(cluster.group_count))),
+        quorum_margins=tuple(each.quorum_margin for each in group_links),
         certificate_expiry_times=context.view.peer_certificates.get_expiry_times() if peer.role == "admin" else {},
         cluster_id=cluster.cluster_id,
         privacy_threshold=cluster.privacy_threshold,
@@ -46,4 +51,6 @@ async def get_cluster_status(context: Context, peer: Identity, recovery: Recover
         suspect_workers=tuple(sorted(context.suspects.suspect_workers)),
         excluded_workers=tuple(sorted(context.suspects.excluded_workers)),
         clock_skew_seconds=published_skews | context.clock.measure_skews(),
+        unlinked_workers=tuple(sorted(index for each in group_links for index in each.unlinked_workers)),
+        sites=describe_sites(context, group_links) if peer.role == "admin" else (),
     )

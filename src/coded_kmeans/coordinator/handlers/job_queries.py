@@ -11,7 +11,6 @@ from coded_kmeans.api.requests import (
     GetJobStatus,
     JobCursor,
     JobList,
-    JobState,
     JobStatus,
     JobSummary,
     ListJobs,
@@ -31,6 +30,7 @@ from coded_kmeans.coordinator.state.catalog import TaskResult, format_data_prefi
 from coded_kmeans.coordinator.state.job_names import check_final_reference, select_current_job, select_job
 from coded_kmeans.coordinator.state.participants import list_excluded_holders, select_participants
 from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.status.pauses import find_pause_reason, get_public_state
 from coded_kmeans.errors import NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.net.interface import Identity
 
@@ -71,7 +71,7 @@ class JobQueries:
         except UnavailableError:  # The seal at the cutoff needs more workers than a read.
             await context.view.refresh()
             unsealed = context.view.jobs.get(job_id)
-            if not unsealed or not self._find_pause_reason(unsealed.job):
+            if not unsealed or not find_pause_reason(self._context, unsealed.job):
                 raise
             progress = unsealed
         return await self._confirmation.get_durable_progress(progress, earlier_uploads)
@@ -100,7 +100,7 @@ class JobQueries:
         return JobSummary(
             job_id=job.job_id,
             name=job.name,
-            state="paused" if self._find_pause_reason(job) else _get_public_state(job),
+            state="paused" if find_pause_reason(self._context, job) else get_public_state(job),
             cutoff=job.cutoff,
             original_cutoff=job.original_cutoff,
             created_at=job.created_at,
@@ -122,31 +122,10 @@ class JobQueries:
                 return JobList(tuple(page), _get_cursor(progress))
         return JobList(tuple(page))
 
-    def _find_pause_reason(self, job: JobRecord) -> str | None:
-        """An open job is paused too if its seal is due or stored, and waits for the workers."""
-        context, job_id = self._context, job.job_id
-        latest = context.view.jobs.get(job_id) if job.accepts_uploads else None
-        job = latest.job if latest else job  # Its cancellation or failure is unconfirmed, so it ends no pause.
-        is_seal_due = latest and (
-            job.is_closed or job.sealed_at or (job.cutoff and context.clock.has_extrapolated_time_passed(job.cutoff))
-        )
-        if _get_public_state(job) != "running" and not is_seal_due:
-            return None
-        others = [record for index, record in context.view.coordinators.items() if index != context.index]
-        for group_index in range(context.cluster.group_count):
-            connected = [each for each in others if group_index in each.reachable_groups]
-            if not context.has_quorum(group_index) and not connected:
-                return context.describe_missing_quorum(group_index)
-            is_writable_elsewhere = any(group_index not in each.unwritable_groups for each in connected)
-            if not is_writable_elsewhere and (reason := context.describe_write_errors(group_index)):
-                return reason
-        stalls = [record.stalls[job_id] for record in context.view.coordinators.values() if job_id in record.stalls]
-        return stalls[0] if stalls else None
-
     def describe_job(self, peer: Identity, progress: JobProgress) -> JobStatus:
         job = progress.job
-        state = _get_public_state(job)
-        pause_reason = self._find_pause_reason(job)
+        state = get_public_state(job)
+        pause_reason = find_pause_reason(self._context, job)
         receipts = tuple(
             UploadReceipt(
                 each.holder, each.name if peer.role == "admin" or each.holder == peer.name else "", each.row_count
@@ -188,6 +167,8 @@ class JobQueries:
             source_job_id=job.warm_start.source_job_id if job.warm_start else None,
             is_copying_centers=job.is_copying_centers,
             chosen_center_count=progress.start.get_seeding_progress(),
+            start_progress=progress.start.describe_progress(),
+            estimated_finish=self._context.finish_times.get(job.job_id) if state == "running" else None,
         )
 
     def _locate_result(self, holder: str, progress: JobProgress, iteration: int | None) -> ResultLocation:
@@ -234,10 +215,6 @@ class JobQueries:
             for each in results
         ]
         return TaskList(tuple(timings))
-
-
-def _get_public_state(job: JobRecord) -> JobState:
-    return "running" if job.state == "open" and job.is_closed else job.state
 
 
 def _get_cursor(progress: JobProgress) -> JobCursor:

@@ -30,6 +30,7 @@ from coded_kmeans.coordinator.waiting import ChangeSignal
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad, LeaderPool
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.mpc.slices.messages import RunSchedule
 from coded_kmeans.planning.sizing import predict_task_cost, reserves_memory
 
 TICK_SECONDS = 0.05
@@ -107,6 +108,8 @@ class Attempt:
         self._changed, self._started_at = ChangeSignal(), self._loop.time()
         self._progress, self._advanced_at = 0, self._started_at
         self._centers: str | None = None
+        self._slice_leaders: dict[int, int] = {}
+        """By slice index, the worker that leads its latest run."""
         # The default is random: a faulty worker must not lead the only slice of every attempt.
         offset = workers.index(first_leader) if first_leader in workers else int.from_bytes(self.plan.attempt_id)
         self._load = LeaderLoad(leaders, offset % group.size, lane)
@@ -171,6 +174,13 @@ class Attempt:
                 self._latest_links[index] = new_link
                 new_link.send(EndAttempt(self.plan.attempt_id))
 
+    def _count_runs(self, schedule: RunSchedule) -> None:
+        for run_id, slice_index in schedule.started_runs.items():
+            if slice_index in self._slice_leaders:
+                self._registry.repeated_run_counts[self._slice_leaders[slice_index]] += 1
+            self._slice_leaders[slice_index] = leader = self._workers[run_id % self._group.size]
+            self._registry.run_counts[leader] += 1
+
     def _handle_message(self, link: WorkerLink, message: Reported | Finished | Failed) -> None:
         if (position := self._positions.get(link)) is not None:
             self.state.handle_event(Received(position, message))
@@ -217,6 +227,8 @@ class Attempt:
                 match instruction:
                     case Decided():
                         self._broadcast(instruction)
+                        if isinstance(instruction.decision, RunSchedule):
+                            self._count_runs(instruction.decision)
                         if self._awaited_positions:
                             self._decisions.append(instruction)
                         on_agreement()

@@ -24,7 +24,7 @@ from msgspec.structs import replace
 
 from coded_kmeans.api.objects import ObjectKind, format_object_name
 from coded_kmeans.api.records import Batch, JobRecord, Manifest
-from coded_kmeans.api.requests import TaskKind
+from coded_kmeans.api.requests import StartProgress, TaskKind
 from coded_kmeans.api.tasks import (
     CopyTask,
     JobTask,
@@ -189,6 +189,20 @@ class JobStart:
         is_seeding = job.state == "running" and not job.committed_iteration and job.start == "k-means++"
         chosen_count = min(self._count_chosen_centers(), job.parameters.cluster_count)
         return chosen_count if is_seeding and not self.get_centers(HOME_GROUP_INDEX) else None
+
+    def describe_progress(self) -> StartProgress | None:
+        job, cluster_count = self.job, self.job.parameters.cluster_count
+        if job.state != "running" or job.committed_iteration or self.get_centers(HOME_GROUP_INDEX):
+            return None
+        if not self._list_outputs("pack"):
+            outputs = [names for kind in self._sample_task_shapes for names in self._list_outputs_by_task(kind)]
+            return StartProgress("sampling", sum(map(bool, outputs)), len(outputs))
+        if self._is_reseeding and not self._get_output("reseed", 0, "release"):
+            step_count = cluster_count + len(self._sample.later_tasks.plan.reseeding_rounds)
+            return StartProgress("reseeding", self._count_reseeding_steps(), step_count)
+        if (chosen_count := self._count_chosen_centers()) < cluster_count and not self._is_reseeding:
+            return StartProgress("choosing", chosen_count, cluster_count)
+        return StartProgress("perturbing", max(chosen_count - cluster_count, 0), cluster_count)
 
     def list_irreplaceable_inputs(self) -> tuple[str, ...]:
         return self.job.initial_centers or tuple(self._list_copies().values())

@@ -143,6 +143,8 @@ class WorkerRegistry:
         """Of the latest attempts that ended before such a worker joined. It may hold their frames."""
         self.abandoned_names: deque[str] = deque(maxlen=ABANDONED_NAME_LIMIT)
         """The possible outputs of this process's latest abandoned attempts. A worker may report one much later."""
+        self.run_counts, self.repeated_run_counts = Counter[int](), Counter[int]()
+        """By leader, the runs of slices that this coordinator has started, and those that another has followed."""
         self.attempt_handlers: dict[bytes, Callable[[WorkerLink, Reported | Finished | Failed], None]] = {}
         self.list_attachments: Callable[[WorkerLink, str], dict[str, bytes]] = lambda link, name: {}
         self.changed = ChangeSignal()
