@@ -59,6 +59,8 @@ class ClusterStatus(Message, frozen=True):
     """By `<role> <name>`, the lead of each clock that differs from the cluster's time by more than 10 s."""
     unlinked_workers: tuple[int, ...] = ()
     """One end of each failing link within a group. They count towards the fault threshold."""
+    write_errors: dict[int, str] = msgspec.field(default_factory=dict)
+    """By index, why a responsive worker cannot store shares."""
     sites: tuple[SiteStatus, ...] = ()
     """Only administrators receive them."""
 

@@ -53,6 +53,9 @@ def print_cluster_status(profile: Path, timeout_seconds: float | None, as_json: 
     if len(status.sites) > 1:
         print()
         print_table([SITE_HEADER, *map(_format_site, status.sites)])
+    if status.write_errors:
+        print()
+        print_table([("FAILING DISK OF WORKER", "ERROR"), *status.write_errors.items()])
     if status.clock_skew_seconds:
         print()
         print_table([("WRONG CLOCK", "SECONDS AHEAD"), *status.clock_skew_seconds.items()])

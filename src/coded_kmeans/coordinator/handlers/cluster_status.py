@@ -52,5 +52,8 @@ async def get_cluster_status(context: Context, peer: Identity, recovery: Recover
         excluded_workers=tuple(sorted(context.suspects.excluded_workers)),
         clock_skew_seconds=published_skews | context.clock.measure_skews(),
         unlinked_workers=tuple(sorted(index for each in group_links for index in each.unlinked_workers)),
+        write_errors={
+            index: error for index in all_responsive if (error := registry.links[index].heartbeat.write_error)
+        },
         sites=describe_sites(context, group_links) if peer.role == "admin" else (),
     )
