@@ -42,7 +42,26 @@ earlier release has run jobs under several, and the start is accepted: a refusal
 The groups of a worker's own shares would tell more, but only to a few workers, and the others would store the edited values meanwhile.
 
 On clusters of 0.4.0 with 8 workers and a group of 6, with and without a replacement, four edits were refused and left no copy, and the result was identical
-afterwards. The records cannot tell an edit that keeps L and E, such as S from 1 to 0 in a group of 6. Without a fence or placement, that includes some group sizes.
+afterwards. The records cannot tell an edit that keeps L and E, such as S from 1 to 0 in a group of 6. That one changes no point and no degree,
+so the shares have the same distribution under both values, and remain right.
+
+## An added worker received the rows
+
+The fence's `spare_count` was assumed to fix the group size for data of 0.4.0. It does not if a worker is added too, which is the natural edit. On real processes,
+a group of 6 of that release was started as one of 7. The repair wrote the rows of an open job in plaintext to the new worker, and a download showed every center as withheld.
+A run of the open job stopped at the check of its counts.
+
+An added member and a last member that has lost its disk have the same files, and so do their peers. Only a share at a position proves that the position existed.
+
+| Option | Outcome |
+|---|---|
+| Open the polynomial of the rows' weights, which are public and 1 at each secret's point | Not built. It decides the size, but a finished job has no rows. |
+| Repair only below the highest position that holds the object | Not built. The last worker could never be repaired. |
+| Wait with the whole start for the last worker | Not built. An upgrade would not tolerate S workers down. |
+| The coordinator refuses each worker above the highest position that has proven itself, and nothing is stored meanwhile | Chosen. Jobs run, with that worker counted as down. Only a last worker without shares in every group needs `confirmed_group_size`. |
+
+A worker with shares of another group than its configured one refuses to start, which covers a lowered size and several groups. A download checks that all slots
+hold the same centers within their range, which fails at any other points. Empty spares do not count towards the quorum that proves a cluster without jobs.
 
 ## Numbered configurations
 

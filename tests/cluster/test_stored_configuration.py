@@ -95,13 +95,14 @@ def test_damaged_file_is_not_taken_for_another_configuration_and_is_rewritten(di
     assert path.read_bytes() == expected
 
 
-def greet_guard(guard, peer, configuration, is_stored=False):
-    guard.check_greeting(peer, ConfigurationGuard(peer, configuration, "", is_stored, None).create_greeting())
+def greet_guard(guard, peer, configuration, **evidence):
+    guard.check_greeting(peer, ConfigurationGuard(peer, configuration, "", False, None, **evidence).create_greeting())
 
 
 def test_guard_stores_only_what_a_quorum_of_distinct_workers_has():
     calls = []
-    guard = ConfigurationGuard(Identity("coordinator", "0"), CONFIGURATION, "file", False, lambda: calls.append(None))
+    identity, evidence = Identity("coordinator", "0"), {"minimum_group_size": CONFIGURATION.group_size}
+    guard = ConfigurationGuard(identity, CONFIGURATION, "file", False, lambda: calls.append(None), **evidence)
     initial_greeting = guard.create_greeting()
     for index in (0, 1, 2, 3, 3):
         greet_guard(guard, Identity("worker", str(index)), CONFIGURATION)
@@ -113,6 +114,28 @@ def test_guard_stores_only_what_a_quorum_of_distinct_workers_has():
     greet_guard(guard, Identity("worker", "5"), CONFIGURATION)
     wait_until(lambda: calls)
     assert guard.create_greeting() != initial_greeting
+
+
+def test_coordinator_admits_only_positions_that_shares_prove():
+    calls = []
+    configuration = msgspec.structs.replace(CONFIGURATION, group_size=6, group_count=1, worker_count=12)
+    guard = ConfigurationGuard(Identity("coordinator", "0"), configuration, "file", False, lambda: calls.append(None))
+
+    def assert_refusal(index):
+        with pytest.raises(RefusedError, match=f"worker {index} has no share"):
+            greet_guard(guard, Identity("worker", str(index)), configuration)
+
+    for index in (2, *range(6, 12)):  # A quorum of empty spares proves nothing.
+        assert_refusal(index)
+    for index in (0, 1, 3, 4):
+        greet_guard(guard, Identity("worker", str(index)), configuration, has_jobs=True, minimum_group_size=index + 1)
+    greet_guard(guard, Identity("worker", "2"), configuration)
+    assert_refusal(5)
+    assert_refusal(6)
+    assert not calls
+    greet_guard(guard, Identity("worker", "5"), configuration, has_jobs=True, minimum_group_size=6)
+    greet_guard(guard, Identity("worker", "6"), configuration)
+    wait_until(lambda: calls)
 
 
 def test_refused_starts_change_nothing_and_the_result_survives_them(tmp_path):

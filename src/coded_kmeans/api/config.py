@@ -204,6 +204,8 @@ class CoordinatorConfig(ServiceConfig, frozen=True, kw_only=True):
     etcd_private_key: Path | None = None
     retention_seconds: int | None = None
     """Finished jobs are deleted this long after they ended. None keeps them."""
+    confirmed_group_size: int | None = None
+    """The `group_size` under release 0.4.0 or earlier, if no worker's shares prove it at the upgrade."""
 
     def create_routes(self, cluster: ClusterConfig) -> dict[str, str]:
         return cluster.create_routes(cluster.coordinator_addresses, self.index, self.listen_address)

@@ -3,12 +3,12 @@
 import itertools
 import logging
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
 
-from coded_kmeans.api.configuration import Configuration
+from coded_kmeans.api.configuration import RESTORE_HINT, Configuration, ConfigurationError
 from coded_kmeans.api.messages import Groups
 from coded_kmeans.api.records import JobRecord, Manifest, decode_record
 from coded_kmeans.api.segments import iterate_segment_prefixes
@@ -45,9 +45,22 @@ class ConfigurationEvidence:
     _minimum_worker_count: int = 0
     _spare_count: int | None = None
     """The greatest of any fence. It is the initial one, unless a replacement came first."""
+    _groups_by_object: dict[str, set[int]] = field(default_factory=dict)
+    """The indexes of the groups that store shares under each object name."""
+
+    @property
+    def has_jobs(self) -> bool:
+        return bool(self._slot_counts)
+
+    def add_objects(self, objects: Iterable[tuple[int, str]]) -> None:
+        """Add pairs of a group index and the name of an object of that group."""
+        for group_index, name in objects:
+            self._groups_by_object.setdefault(name, set()).add(group_index)
 
     def add_job(self, job: JobRecord, manifests: Sequence[Manifest]) -> None:
         self._group_counts.update(filter(None, map(len, (job.initial_centers, job.batch_sizes))))
+        self.add_objects(enumerate(job.initial_centers))
+        self.add_objects((each.group_index, each.object_name) for manifest in manifests for each in manifest.segments)
         groups = [GroupParameters(2 * slot_count + 1, 1, 0) for slot_count in range(1, POINT_COUNT // 2)]
         groups = [group for group in groups if job.segment_row_count % group.block_row_count == 0]
         if manifest := max(manifests, key=lambda each: each.row_count, default=None):
@@ -81,6 +94,24 @@ class ConfigurationEvidence:
             configuration.check_stored(source, nearest[:MAXIMUM_CANDIDATE_COUNT], record_source)
         else:
             logger.warning("%s were written under several configurations, so some jobs cannot be read", record_source)
+
+    def find_minimum_group_size(
+        self, configuration: Configuration, source: str, worker_index: int, stored_names: Container[str]
+    ) -> int:
+        """Return the lower bound on the group size that a worker's records and its objects `stored_names` prove.
+
+        Raise ConfigurationError if it has shares of another group than `configuration` from `source` gives it.
+        """
+        if self._group_sizes:
+            return min(self._group_sizes)
+        group_index, position = divmod(worker_index, configuration.group_size)
+        held_groups = [groups for name, groups in self._groups_by_object.items() if name in stored_names]
+        if other_groups := next((groups for groups in held_groups if group_index not in groups), None):
+            raise ConfigurationError(
+                f"worker {worker_index} has shares of group {min(other_groups)}, but is no member of it with "
+                f"group_size {configuration.group_size} in {source}; {RESTORE_HINT}"
+            )
+        return position + 1 if {group_index} in held_groups else 0
 
     def _iterate_candidates(self, configuration: Configuration, change_count: int) -> Iterator[Configuration]:
         """Yield the fitting configurations in which `change_count` of the group's size and thresholds differ."""

@@ -56,7 +56,15 @@ def run_coordinator(config_path: Path) -> None:
     config = load_config(config_path, CoordinatorConfig)
     cluster, files = load_cluster(config_path, config)
     identity = Identity("coordinator", str(config.index))
-    guard = ConfigurationGuard(identity, files.configuration, files.source, files.is_stored, files.write_missing_files)
+    minimum_group_size = cluster.group_size if config.confirmed_group_size == cluster.group_size else 0
+    guard = ConfigurationGuard(
+        identity,
+        files.configuration,
+        files.source,
+        files.is_stored,
+        files.write_missing_files,
+        minimum_group_size=minimum_group_size,
+    )
     paths = config.ca_certificate, config.certificate, config.private_key
     network = TlsNetwork(*paths, greeting_handler=guard, routes=config.create_routes(cluster))
 

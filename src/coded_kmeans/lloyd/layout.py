@@ -13,7 +13,7 @@ import numpy as np
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.coding.lagrange import Shares, get_code
 from coded_kmeans.coding.rmfe import extract_lanes
-from coded_kmeans.errors import UnavailableError
+from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array, Field
 from coded_kmeans.fields.prime import PRIME_FIELD
@@ -86,6 +86,19 @@ class ShareLayout:
         """Return the quantized centers[center, feature], with WITHHELD for those whose flag is set."""
         centers, flags = np.hsplit(self.decode_centers(shares), [self.parameters.feature_count])
         return np.where(flags.any(axis=1, keepdims=True), WITHHELD, centers)
+
+    def decode_download(self, shares: Shares) -> Array:
+        """As `decode_release`. Raise CodedKMeansError unless all slots hold the same values, in a coordinate's range.
+
+        Shares of a group of another size are consistent too, but have their secrets at other points.
+        """
+        slots = self._decode_checked(PRIME_FIELD, shares)
+        if (slots != slots[:1]).any() or int(slots.max()) >> self.parameters.precision_bits:
+            raise CodedKMeansError(
+                f"the shares encode no centers for group_size {self.group.size}; "
+                "use the cluster file with which the job was computed"
+            )
+        return self.decode_release(shares)
 
     def decode_labels(self, shares: Shares) -> Array:
         """Return the labels, padding rows included, from flat (bit, block) shares. Requires `label_bits >= 1`."""

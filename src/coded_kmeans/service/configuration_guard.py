@@ -3,11 +3,15 @@
 A process without a stored configuration learns from its handshakes which one is in effect: that of a peer which has
 stored it, or of a quorum of workers. It then stores its own, or exits. It stores nothing before that, so an edit
 that was refused leaves no trace.
+
+The secrets of a sharing are at the points that follow the workers'. So if `group_size` was raised after a release that
+did not store it, a repair would give the added member the secrets themselves (leak). Until shares of the last position
+prove the size, no process stores it, and a coordinator refuses each worker whose position may be an added one.
 """
 
 import asyncio
 import threading
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Coroutine
 from typing import Any
 
@@ -21,26 +25,44 @@ from coded_kmeans.net.interface import Identity
 class _Greeting(msgspec.Struct, frozen=True):
     configuration: Configuration
     is_stored: bool
+    has_jobs: bool
+    """Whether the worker had records of jobs, and no stored configuration, at its start."""
+    minimum_group_size: int
+    """The lower bound on the size under which shares were stored, as far as the process knows."""
 
 
 class ConfigurationGuard:
     """Implements `GreetingHandler` for the process `identity`. `source` is the path of its cluster file."""
 
     def __init__(
-        self, identity: Identity, configuration: Configuration, source: str, is_stored: bool, store: Callable[[], None]
+        self,
+        identity: Identity,
+        configuration: Configuration,
+        source: str,
+        is_stored: bool,
+        store: Callable[[], None],
+        *,
+        has_jobs: bool = False,
+        minimum_group_size: int = 0,
     ) -> None:
+        self._is_coordinator, self._has_jobs = identity.role == "coordinator", has_jobs
+        self._minimum_group_size = minimum_group_size
+        self._workers_without_jobs: set[int] = set()
         self._configuration, self._source, self._is_stored, self._store = configuration, source, is_stored, store
         self._workers: defaultdict[Configuration, set[Identity]] = defaultdict(set)
         self._error: ConfigurationError | None = None
         self._task: asyncio.Task[None] | None = None
         if identity.role == "worker":
             self._workers[configuration].add(identity)
+            self._workers_without_jobs.update([] if has_jobs else [int(identity.name)])
 
     def create_greeting(self) -> bytes:
-        return msgspec.msgpack.encode(_Greeting(self._configuration, self._is_stored))
+        return msgspec.msgpack.encode(
+            _Greeting(self._configuration, self._is_stored, self._has_jobs, self._minimum_group_size)
+        )
 
     def check_greeting(self, peer: Identity, data: bytes) -> None:
-        """Raise RefusedError unless `peer` has the same configuration."""
+        """Raise RefusedError unless `peer` has the same configuration, and a position that is known to have existed."""
         description = f"{peer.role} {peer.name}"
         try:
             greeting = msgspec.msgpack.decode(data, type=_Greeting)
@@ -48,16 +70,41 @@ class ConfigurationGuard:
             raise RefusedError(f"{description} sent a malformed configuration") from None
         other = greeting.configuration
         differences = self._configuration.describe_differences(self._source, other, f"that of {description}")
+        if not differences:
+            self._minimum_group_size = max(self._minimum_group_size, greeting.minimum_group_size)
+            if peer.role == "worker" and not greeting.has_jobs:
+                self._workers_without_jobs.add(int(peer.name))
         if not self._is_stored and not self._error and self._is_in_effect(peer, greeting):
             if differences:
                 self._error = ConfigurationError(f"{differences}; {RESTORE_HINT}")
                 if self._task:
                     self._task.cancel()
-            else:
+            elif greeting.is_stored or self._is_group_size_proven():
                 self._is_stored = True
                 threading.Thread(target=self._store, daemon=True).start()  # The disk may hang.
         if differences:
             raise RefusedError(differences)
+        if self._is_coordinator and peer.role == "worker" and not self._is_stored:
+            self._check_position(int(peer.name))
+
+    def _is_group_size_proven(self) -> bool:
+        """A quorum of one group without any job proves that no share depends on the size."""
+        size, group_count = self._configuration.group_size, self._configuration.group_count
+        counts = Counter(index // size for index in self._workers_without_jobs if index < group_count * size)
+        quorum = size - self._configuration.fault_threshold
+        return self._minimum_group_size >= size or max(counts.values(), default=0) >= quorum
+
+    def _check_position(self, worker_index: int) -> None:
+        """A spare can get any position."""
+        size, group_count = self._configuration.group_size, self._configuration.group_count
+        position = worker_index % size if worker_index < group_count * size else size - 1
+        if position >= self._minimum_group_size:
+            raise RefusedError(
+                f"worker {worker_index} has no share of an earlier release, and may not connect until the last worker "
+                f"of a group has one, which proves group_size {size} in {self._source}. If that value was raised, "
+                f"undo the edit. If it is unchanged and those shares are lost, set confirmed_group_size = {size} in "
+                "a coordinator's config.toml and restart it"
+            )
 
     def _is_in_effect(self, peer: Identity, greeting: _Greeting) -> bool:
         configuration = greeting.configuration

@@ -6,6 +6,7 @@ from contextlib import suppress
 import msgspec
 
 from coded_kmeans.api.earlier_configuration import ConfigurationEvidence
+from coded_kmeans.api.migrations import decode_commit
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import JobRecord, Manifest, Seal, decode_record, is_record_name
 from coded_kmeans.storage.objects import ObjectStore
@@ -22,6 +23,8 @@ def collect_evidence(objects: ObjectStore) -> ConfigurationEvidence:
             if (kind, suffix) == ("commit", "0") and (data := objects.read(name)):
                 seal = decode_record(data, Seal)
                 evidence.add_job(seal.job, seal.manifests)
+            elif kind == "commit" and (data := objects.read(name)):
+                evidence.add_objects(enumerate(decode_commit(data, None).centers))
             elif kind == "job" and (data := objects.read(name)):
                 jobs[job_id] = decode_record(data, JobRecord)
             elif kind == "manifest" and (data := objects.read(name)):

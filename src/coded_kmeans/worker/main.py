@@ -39,18 +39,29 @@ def run_worker(config_path: Path) -> None:
         get_reserve_fraction,
         lambda: check_mount_point(config.data_directory, mount_state_path),
     )
+    has_jobs, minimum_group_size = False, 0
     if files.is_stored:
         files.write_missing_files()
     else:
-        record_source = f"the records in {config.data_directory}"
-        collect_evidence(objects).check_configuration(files.configuration, files.source, record_source)
+        evidence = collect_evidence(objects)
+        evidence.check_configuration(files.configuration, files.source, f"the records in {config.data_directory}")
+        has_jobs, names = evidence.has_jobs, set(objects.list_names())
+        minimum_group_size = evidence.find_minimum_group_size(files.configuration, files.source, config.index, names)
 
     def store_configuration() -> None:
         if not objects.find_directory_error():  # Its volume may have become absent.
             files.write_missing_files()
 
     identity = Identity("worker", str(config.index))
-    guard = ConfigurationGuard(identity, files.configuration, files.source, files.is_stored, store_configuration)
+    guard = ConfigurationGuard(
+        identity,
+        files.configuration,
+        files.source,
+        files.is_stored,
+        store_configuration,
+        has_jobs=has_jobs,
+        minimum_group_size=minimum_group_size,
+    )
     paths = config.ca_certificate, config.certificate, config.private_key
     routes = config.create_routes(cluster)
     network = TlsNetwork(*paths, greeting_handler=guard, routes=routes)

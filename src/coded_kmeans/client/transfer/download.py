@@ -100,7 +100,7 @@ class Download:
         """Return the centers from the first group that delivers them, starting with one that has the caller's rows."""
         layout, group_count = self._layout, len(self._location.groups)
         request = ReadCenters(self._job_id, self._location.iteration)
-        share_format, decode_centers = layout.get_format(self._location.release_kind), layout.decode_release
+        share_format, decode_centers = layout.get_format(self._location.release_kind), layout.decode_download
         first_group_index = next((segment.group_index for segment in list_segments(self._location)), 0)
         results: list[Array] = []
         errors: list[CodedKMeansError] = []
