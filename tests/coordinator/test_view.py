@@ -13,7 +13,6 @@ from coded_kmeans.api.tasks import AssignTask, UpdateTask
 from coded_kmeans.coordinator.state.catalog import (
     GENERATION_KEY,
     JOB_PREFIX,
-    VERSION_KEY,
     Catalog,
     Generation,
     format_commit_key,
@@ -66,25 +65,23 @@ def test_view_that_missed_a_recovery_keeps_no_commit_of_the_previous_generation(
 def test_waiting_refreshes_share_one_read_that_began_after_their_calls():
     async def refresh_during_a_read():
         catalog = Catalog(MemoryStore(MemoryDatabase(asyncio.get_running_loop().time)))
-        view, get_entry, versions = MetadataView(CLUSTER, catalog, PeerCertificates()), catalog.store.get, []
+        view, get_ranges, reads = MetadataView(CLUSTER, catalog, PeerCertificates()), catalog.store.get_ranges, []
 
-        async def get_with_delay(key):
-            entry = await get_entry(key)
-            versions.extend([entry] * (key == VERSION_KEY))
+        async def get_with_delay(ranges):
+            reads.append(entries := await get_ranges(ranges))
             await asyncio.sleep(1)
-            return entry
+            return entries
 
         async def refresh_and_list_jobs():
             await view.refresh()
             return list(view.stored_jobs)
 
-        await view.refresh()
-        catalog.store.get = get_with_delay
+        catalog.store.get_ranges = get_with_delay
         earlier = asyncio.create_task(refresh_and_list_jobs())
-        await wait_until(lambda: versions, 1)
+        await wait_until(lambda: reads, 1)
         await catalog.write({}, {JOB_PREFIX + "0": JOB})
         assert await asyncio.gather(earlier, *(refresh_and_list_jobs() for _ in range(20))) == [[]] + [["0"]] * 20
-        assert len(versions) == 2
+        assert len(reads) == 2
 
     run_in_virtual_time(refresh_during_a_read())
 

@@ -9,7 +9,7 @@ import pytest
 
 from coded_kmeans.errors import InvalidInputError, UnavailableError
 from coded_kmeans.metadata.factory import open_store
-from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES, Entry
+from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES, Entry, KeyRange
 from tests.support.etcd import run_with_store, start_etcd
 
 
@@ -31,6 +31,31 @@ def run_scenario(create_store):
 @pytest.fixture
 def key():
     return secrets.token_hex(8)
+
+
+@pytest.mark.parametrize("page_entry_count", [2, 4096])
+def test_ranges_come_from_one_snapshot(run_scenario, key, page_entry_count, monkeypatch):
+    """They need two requests to etcd, and a further one for each page."""
+    monkeypatch.setattr("coded_kmeans.metadata.etcd._PAGE_ENTRY_COUNT", page_entry_count)
+    keys = [f"{key}/{index}" for index in range(5)]
+    ranges = [KeyRange(key), KeyRange(key, keys[1], keys[3]), KeyRange(key + "x"), *[KeyRange.from_key(keys[4])] * 70]
+
+    async def overwrite_keys(store):
+        for _ in range(30):
+            await store.transact({}, dict.fromkeys(keys, b"value"))
+
+    async def check_store(store):
+        revision = await store.transact({}, dict.fromkeys(keys, b"value"))
+        writer = asyncio.create_task(overwrite_keys(store))
+        while not writer.done():
+            results = await store.get_ranges(ranges)
+            previous_revision, revision = revision, results[0][0].revision
+            entries = [Entry(each, b"value", revision) for each in keys]
+            assert revision >= previous_revision and results == [entries, entries[1:3], [], *[entries[4:]] * 70]
+        await writer
+        assert await store.get_ranges([]) == []
+
+    run_scenario(check_store)
 
 
 def test_writes_have_increasing_revisions(run_scenario, key):

@@ -12,8 +12,9 @@ import uvloop
 from coded_kmeans.api.config import load_config
 from coded_kmeans.cluster.etcd import MemberConfig
 from coded_kmeans.errors import InvalidInputError, UnavailableError
-from coded_kmeans.metadata.etcd import REQUEST_TIMEOUT_SECONDS, EtcdStore
+from coded_kmeans.metadata.etcd import REQUEST_TIMEOUT_SECONDS, EtcdStore, _ResponseTooLargeError
 from coded_kmeans.metadata.factory import open_store
+from coded_kmeans.metadata.interface import KeyRange
 from tests.support.etcd import run_with_store, start_etcd
 
 
@@ -73,6 +74,48 @@ def test_resumed_member_returns_no_stale_value(cluster):
     cluster.run_with_store(lambda store: store.transact({}, {"key": b"new"}), {0, 1, 2} - {leader_index})
     leader.resume()
     assert cluster.run_with_store(lambda store: store.get("key"), [leader_index]).value == b"new"
+
+
+def test_lagging_member_returns_no_stale_value_without_a_request_to_the_leader(cluster, monkeypatch):
+    """The member has missed the write, and is the first that the reader asks."""
+    index, post_request, bodies = (cluster.get_leader_index() + 1) % 3, EtcdStore._post, []
+
+    async def record_request(store, endpoint, path, request):
+        bodies.append(request)
+        return await post_request(store, endpoint, path, request)
+
+    async def check_store(store):
+        for value in (b"first", b"second", None):
+            await store.get("key")
+            cluster.get_process(index).suspend()
+            await asyncio.to_thread(cluster.run_with_store, lambda writer, v=value: writer.transact({}, {"key": v}))
+            store._endpoints.sort(key=lambda each: each != cluster.config.etcd_endpoints[index])
+            with monkeypatch.context() as patch:
+                patch.setattr(EtcdStore, "_post", record_request)
+                cluster.get_process(index).resume()
+                entry = await store.get("key")
+            assert (entry and entry.value) == value
+
+    cluster.run_with_store(check_store)
+    assert bodies and all(body["serializable"] for body in bodies)
+
+
+def test_ranges_that_exceed_one_response_come_from_one_snapshot(cluster, monkeypatch):
+    post_request = EtcdStore._post
+
+    async def check_store(store):
+        async def limit_response(store, endpoint, path, request):
+            if "success" in request and "compare" not in request:
+                raise _ResponseTooLargeError
+            if "range_end" in request:
+                await store.transact({}, dict.fromkeys("ab", b"new"))
+            return await post_request(store, endpoint, path, request)
+
+        revision = await store.transact({}, dict.fromkeys("ab", b"old"))
+        monkeypatch.setattr(EtcdStore, "_post", limit_response)
+        assert await store.get_ranges([KeyRange("a"), KeyRange("b")]) == [[(key, b"old", revision)] for key in "ab"]
+
+    cluster.run_with_store(check_store)
 
 
 def test_transaction_with_a_lost_response_is_unavailable_and_sent_once(cluster, monkeypatch):

@@ -95,10 +95,10 @@ def test_member_is_never_read_at_an_earlier_revision():
     assert list_missing_reads(responses) == {("a", 2), ("a", 3), ("b", 3)}
 
 
-def test_majority_needs_distinct_endpoints_and_one_revision_for_later_pages():
-    assert not find_majority([MemberResponse("a", 1, {}), MemberResponse("a", 2, {})], 3)
-    assert find_majority([MemberResponse("a", 1, {}), MemberResponse("b", 2, {})], 3)
-    assert not find_majority([MemberResponse("a", 1, {"more": True}), MemberResponse("b", 2, {"more": True})], 3)
+def test_majority_needs_distinct_endpoints_and_one_revision():
+    assert not find_majority([MemberResponse("a", 1, {}), MemberResponse("a", 1, {})], 3)
+    assert find_majority([MemberResponse("a", 1, {}), MemberResponse("b", 1, {})], 3)
+    assert not find_majority([MemberResponse("a", 1, {}), MemberResponse("b", 2, {})], 3)
 
 
 def test_members_of_two_stores_are_no_majority():

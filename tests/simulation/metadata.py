@@ -32,6 +32,9 @@ class MemoryDatabase:
         keys = sorted(key for key in self.entries if key.startswith(prefix) and key >= start and (not end or key < end))
         return [self.entries[key] for key in keys[:limit]]
 
+    def get_ranges(self, ranges):
+        return [self.get_range(prefix, start, None, end) for prefix, start, end in ranges]
+
     def transact(self, conditions, writes, lease):
         if lease is not None and lease not in self._leases:
             return None
@@ -77,6 +80,9 @@ class MemoryStore:
 
     async def get_range(self, prefix, start="", limit=None, end=""):
         return await self._execute(self._database.get_range, prefix, start, limit, end)
+
+    async def get_ranges(self, ranges):
+        return await self._execute(self._database.get_ranges, list(ranges))
 
     async def transact(self, conditions, writes, lease=None):
         check_transaction(conditions, writes)

@@ -169,9 +169,9 @@ class AsyncClient:
         if job.initial_centers is None:
             return ()
         centers = quantize_rows(job.initial_centers, job.parameters, "initial_centers")
-        groups = (await self._session.confirm_cluster()).groups
         encode = functools.partial(encode_centers, centers, self._session.group)
         async with self._session.watch_revocations(), TaskScope() as scope:
+            groups = (await self._session.confirm_cluster()).groups
             writer = ShareWriter(self._session, scope, job_id, "centers")
             stored = [await writer.store_encoding(requests.INITIAL_CENTERS_KEY, each, encode) for each in groups]
             await writer.wait_for_background_writes()

@@ -1,9 +1,12 @@
 """The replicated metadata store: etcd, through its JSON gateway.
 
 Idempotent requests are hedged: when a member fails or is slow, the next one gets the same request. A read counts once a
-majority of the members has returned the same contents. A transaction is not idempotent. It is sent once, to a member
-that has just answered a read, so a member that was already stopped, paused or partitioned never makes its outcome
-unknown. Its outcome counts once a majority has its receipt.
+majority of the members has returned the same contents at the same revision. Members answer from their own state, so
+that takes one round trip. All clients of a store must therefore have the same endpoints.
+
+A transaction is not idempotent. It is sent once, to a member that has just answered a read through its leader, so a
+member that was already stopped, paused or partitioned never makes its outcome unknown. Its outcome counts once a
+majority has its receipt.
 """
 
 import asyncio
@@ -11,14 +14,14 @@ import hashlib
 import secrets
 import ssl
 from base64 import b64decode, b64encode
-from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequence
 
 import aiohttp
 import msgspec
 
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.metadata.etcd_majority import MemberResponse, Message, find_majority, list_missing_reads
-from coded_kmeans.metadata.interface import SUPPORTED_ETCD_RELEASES, Entry
+from coded_kmeans.metadata.interface import SUPPORTED_ETCD_RELEASES, Entry, KeyRange
 from coded_kmeans.metadata.keys import check_transaction, get_key_range
 from coded_kmeans.net.addresses import NO_ROUTES, Routes, parse_address, route_address
 
@@ -27,8 +30,12 @@ SESSION_BYTES = 2**35
 """The connections are replaced after this much traffic, far below the usage limit of a TLS key."""
 
 _HEDGE_DELAY_SECONDS = 0.3
-_RETRY_DELAY_SECONDS = 0.05
+_MINIMUM_RETRY_DELAY_SECONDS = 0.002
+_MAXIMUM_RETRY_DELAY_SECONDS = 0.05
+_RANKING_INTERVAL_SECONDS = 5.0
+"""How often a read goes to all members, to find the nearest ones."""
 _PAGE_ENTRY_COUNT = 4096
+_RANGE_COUNT_PER_REQUEST = 64
 _HTTP_HEADER_BYTES = 1024
 """An upper bound for the headers of a request and its response."""
 _RESERVED_KEY = b"\xff"
@@ -46,7 +53,8 @@ class EtcdStore:
 
     def __init__(self, endpoints: Sequence[str], ssl_context: ssl.SSLContext, routes: Routes = NO_ROUTES) -> None:
         self._endpoints = list(endpoints)
-        """The members whose responses counted last are first."""
+        """The members whose responses counted last are first, and of these the nearest."""
+        self._next_ranking_time = 0.0
         self._ssl_context, self._routes = ssl_context, routes
         self._cluster_id: str | None = None
         """That of the last response of a majority."""
@@ -62,6 +70,27 @@ class EtcdStore:
 
     async def get_range(self, prefix: str, start: str = "", limit: int | None = None, end: str = "") -> list[Entry]:
         return await self._read_range(*get_key_range(prefix, start, end), limit)
+
+    async def get_ranges(self, ranges: Sequence[KeyRange]) -> list[list[Entry]]:
+        """Send one request for the first page of up to _RANGE_COUNT_PER_REQUEST ranges."""
+        key_ranges, results, revision = [get_key_range(*each) for each in ranges], [], 0
+        for index in range(0, len(key_ranges), _RANGE_COUNT_PER_REQUEST):
+            chunk = key_ranges[index : index + _RANGE_COUNT_PER_REQUEST]
+            request = {"ranges": [_create_range_request(*each) for each in chunk]}
+            try:
+                response = await self._post_hedged("kv/txn", _set_revision(request, revision))
+                pages: Sequence[Message | None] = response.ranges
+            except _ResponseTooLargeError:
+                response = await self._post_hedged("kv/range", _set_revision(_RECEIPT_REQUEST, revision))
+                pages = [None] * len(chunk)
+            revision = response.revision
+            for (start, end), page in zip(chunk, pages, strict=True):
+                entries = _decode_entries(page or {})
+                if page is None or page.get("more"):
+                    start = entries[-1].key.encode() + b"\0" if entries else start
+                    entries += [entry async for entry in self._iterate_range(start, end, revision=revision)]
+                results.append(entries)
+        return results
 
     async def transact(
         self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], lease: int | None = None
@@ -120,6 +149,7 @@ class EtcdStore:
     async def revoke_lease(self, lease: int) -> None:
         await self._confirm_leader()
         await self._post_hedged("lease/revoke", {"ID": str(lease)})
+        await self._confirm_leader()  # A majority has then deleted the keys.
 
     async def close(self) -> None:
         self._is_closed = True
@@ -152,7 +182,7 @@ class EtcdStore:
         return digest.digest()
 
     async def _confirm_receipt(self, receipt: MemberResponse) -> None:
-        request = _RECEIPT_REQUEST | {"revision": str(receipt.revision)}
+        request = _set_revision(_RECEIPT_REQUEST, receipt.revision)
         if receipt not in await self._collect_responses("kv/range", request, [receipt]):
             raise _create_divergence_error(receipt.endpoint)
 
@@ -161,7 +191,10 @@ class EtcdStore:
 
         A member forwards writes to its leader and, if that one is lost, waits 7 seconds. Reads fail over sooner.
         """
-        response = await self._post_hedged("kv/range", _RECEIPT_REQUEST)
+        # Every majority includes one of these. The nearest member is among them.
+        endpoints = {self._endpoints[0], *self._endpoints[1 + len(self._endpoints) // 2 :]}
+        responses = await self._collect_responses("kv/range", _RECEIPT_REQUEST, linearizable_endpoints=endpoints)
+        response = next(each for each in responses if each.endpoint in endpoints)
         return response.endpoint, int(response.message["header"]["raft_term"])
 
     async def _read_range(self, start: bytes, end: bytes, limit: int | None = None) -> list[Entry]:
@@ -171,37 +204,38 @@ class EtcdStore:
         self, start: bytes, end: bytes, limit: int | None = None, revision: int = 0
     ) -> AsyncIterator[Entry]:
         """Read pages until they have `limit` entries, all at `revision` or, if that is 0, at the first page's."""
-        entry_count, page_size = 0, min(limit or _PAGE_ENTRY_COUNT, _PAGE_ENTRY_COUNT)
-        request: Message = {"key": _encode_bytes(start), "range_end": _encode_bytes(end), "limit": page_size}
-        if revision:
-            request["revision"] = str(revision)
+        entry_count, request = 0, _create_range_request(start, end, limit)
         while True:
             try:
-                response = await self._post_hedged("kv/range", request)
+                response = await self._post_hedged("kv/range", _set_revision(request, revision))
             except _ResponseTooLargeError:
                 request["limit"] = max(1, request["limit"] // 4)
                 continue
-            items = response.message.get("kvs", ())
-            entry_count += len(items)
-            for item in items:
-                yield Entry(
-                    b64decode(item["key"]).decode(), b64decode(item.get("value", "")), int(item["mod_revision"])
-                )
+            entries = _decode_entries(response.message)
+            entry_count += len(entries)
+            for entry in entries:
+                yield entry
             if not response.message.get("more") or (limit and entry_count >= limit):
                 return
-            request["key"] = _encode_bytes(b64decode(items[-1]["key"]) + b"\0")
-            request.setdefault("revision", str(response.revision))
+            request["key"], revision = _encode_bytes(entries[-1].key.encode() + b"\0"), response.revision
 
     async def _post_hedged(self, path: str, request: Message) -> MemberResponse:
         return (await self._collect_responses(path, request))[0]
 
     async def _collect_responses(
-        self, path: str, request: Message, known_responses: Sequence[MemberResponse] = ()
+        self,
+        path: str,
+        request: Message,
+        known_responses: Sequence[MemberResponse] = (),
+        linearizable_endpoints: Collection[str] = (),
     ) -> list[MemberResponse]:
-        """Return the equal responses of a majority to a read, oldest first, or the first one to a lease request."""
+        """Return the equal responses of a majority to a read, oldest first, or the first one to a lease request.
+
+        `linearizable_endpoints` read through their leader. So does a store's only endpoint, which may be a proxy.
+        """
         if self._is_closed:
             raise UnavailableError("the etcd store is closed")
-        member_count = len(self._endpoints) if path == "kv/range" else 1
+        member_count = len(self._endpoints) if (is_read := path.startswith("kv/")) else 1
         responses = list(known_responses)
         states = {each.endpoint: f"etcd {each.endpoint}: answered" for each in responses}
         unused_endpoints = iter([each for each in self._endpoints if each not in states])
@@ -209,13 +243,16 @@ class EtcdStore:
         tasks: dict[tuple[str, int], asyncio.Task[None]] = {}
 
         async def post_until_answered(endpoint: str, revision: int) -> None:
+            options = {"serializable": True} if member_count > 1 and endpoint not in linearizable_endpoints else {}
+            delay_seconds = _MINIMUM_RETRY_DELAY_SECONDS
             while True:
                 try:
-                    return results.put_nowait(await self._query_member(endpoint, path, request, revision))
-                except UnavailableError as error:
+                    return results.put_nowait(await self._query_member(endpoint, path, request | options, revision))
+                except UnavailableError as error:  # Also from a member that has yet to apply the requested revision.
                     states[endpoint] = str(error)
                     start_next_endpoint()
-                    await asyncio.sleep(_RETRY_DELAY_SECONDS)
+                    await asyncio.sleep(delay_seconds)
+                    delay_seconds = min(2 * delay_seconds, _MAXIMUM_RETRY_DELAY_SECONDS)
                 except Exception as error:
                     return results.put_nowait(error)
 
@@ -224,12 +261,14 @@ class EtcdStore:
                 states[endpoint] = f"etcd {endpoint}: no response"
                 tasks[endpoint, 0] = asyncio.create_task(post_until_answered(endpoint, 0))
 
-        for _ in range(member_count // 2 + 1 - len(responses)):
+        loop = asyncio.get_running_loop()
+        is_plain_read = is_read and not (known_responses or linearizable_endpoints)
+        if is_ranking := is_plain_read and loop.time() >= self._next_ranking_time:
+            self._next_ranking_time = loop.time() + _RANKING_INTERVAL_SECONDS
+        for _ in range(member_count if is_ranking else member_count // 2 + 1 - len(responses)):
             start_next_endpoint()
-        call_later = asyncio.get_running_loop().call_later
-        timers = [
-            call_later(index * _HEDGE_DELAY_SECONDS, start_next_endpoint) for index in range(1, len(self._endpoints))
-        ]
+        hedge_indexes = range(1, len(self._endpoints))
+        timers = [loop.call_later(index * _HEDGE_DELAY_SECONDS, start_next_endpoint) for index in hedge_indexes]
         try:
             async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
                 while not (majority := find_majority(responses, member_count)):
@@ -252,8 +291,10 @@ class EtcdStore:
             for task in tasks.values():
                 task.cancel()
             await asyncio.gather(*tasks.values(), return_exceptions=True)
+        if is_plain_read:
+            self._endpoints = list(dict.fromkeys([*(each.endpoint for each in responses), *self._endpoints]))
         self._endpoints.sort(key=lambda endpoint: all(each.endpoint != endpoint for each in majority))
-        if path == "kv/range":
+        if is_read:
             self._check_cluster_id(majority[0].cluster_id)
         return majority
 
@@ -264,10 +305,12 @@ class EtcdStore:
             raise UnavailableError(f"etcd cluster {cluster_id} has replaced cluster {previous_id}")
 
     async def _query_member(self, endpoint: str, path: str, request: Message, revision: int) -> MemberResponse:
-        """A positive `revision` is the one to read."""
-        request = request | {"revision": str(revision)} if revision else request
-        response = await self._post(endpoint, path, request)
-        revision = int(request.get("revision") or response.get("header", {}).get("revision", 0))
+        """A positive `revision` is the one to read. The other fields of a request with `ranges` apply to each."""
+        body = options = dict(_set_revision(request, revision))
+        if ranges := options.pop("ranges", None):
+            body = {"success": [{"request_range": each | options} for each in ranges]}
+        response = await self._post(endpoint, path, body)
+        revision = int(options.get("revision") or response.get("header", {}).get("revision", 0))
         return MemberResponse(endpoint, revision, response)
 
     async def _post(self, endpoint: str, path: str, request: Message) -> Message:
@@ -302,7 +345,7 @@ class EtcdStore:
         message = str(response.get("message") or response.get("error"))
         if message == "etcdserver: requested lease not found":
             return {}
-        if path == "kv/range" and "message larger than max" in message and request["limit"] > 1:
+        if "message larger than max" in message and "compare" not in request and request.get("limit") != 1:
             raise _ResponseTooLargeError
         raise UnavailableError(f"etcd {endpoint}: {message}")
 
@@ -328,6 +371,22 @@ class EtcdStore:
 async def _close_session_after(session: aiohttp.ClientSession, requests: set[asyncio.Task[Message]]) -> None:
     await asyncio.wait(requests)
     await session.close()
+
+
+def _create_range_request(start: bytes, end: bytes, limit: int | None = None) -> Message:
+    page_size = min(limit or _PAGE_ENTRY_COUNT, _PAGE_ENTRY_COUNT)
+    return {"key": _encode_bytes(start), "range_end": _encode_bytes(end), "limit": page_size}
+
+
+def _set_revision(request: Message, revision: int) -> Message:
+    return request | {"revision": str(revision)} if revision else request
+
+
+def _decode_entries(page: Message) -> list[Entry]:
+    return [
+        Entry(b64decode(item["key"]).decode(), b64decode(item.get("value", "")), int(item["mod_revision"]))
+        for item in page.get("kvs", ())
+    ]
 
 
 def _create_divergence_error(endpoint: str) -> UnavailableError:

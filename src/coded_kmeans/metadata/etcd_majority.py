@@ -1,7 +1,10 @@
-"""Compares the responses of etcd's members to one linearizable range request.
+"""Compares the responses of etcd's members to one read.
 
 Raft trusts each member's disk. If a member with an earlier state of its disk forms a quorum with a lagging one, a third
 member keeps the entries that they have lost, and may go on answering linearizable reads with other contents.
+
+The comparison also makes a read linearizable without a request to the leader. Every read and write ends only when a
+majority has applied its revision. Any later majority includes one of those members, so its revision is no earlier.
 """
 
 from collections.abc import Sequence
@@ -23,11 +26,17 @@ class MemberResponse:
         cluster_id: str | None = self.message.get("header", {}).get("cluster_id")
         return cluster_id
 
+    @property
+    def ranges(self) -> list[Message]:
+        """The responses to the ranges of a transaction, or the response to a single range."""
+        return [each["response_range"] for each in self.message.get("responses", ())] or [self.message]
+
     def has_same_contents(self, other: "MemberResponse") -> bool:
-        """Later pages are read at `revision`, so it is part of the contents of an incomplete response."""
-        if self.cluster_id != other.cluster_id or (self.message.get("more") and self.revision != other.revision):
-            return False
-        return all(self.message.get(field) == other.message.get(field) for field in ("kvs", "more"))
+        """Equal entries at two revisions do not suffice: a key may have been created and deleted between them."""
+        return (self.cluster_id, self.revision) == (other.cluster_id, other.revision) and all(
+            (own.get("kvs"), own.get("more")) == (others.get("kvs"), others.get("more"))
+            for own, others in zip(self.ranges, other.ranges, strict=True)
+        )
 
 
 def find_majority(responses: Sequence[MemberResponse], member_count: int) -> list[MemberResponse]:

@@ -1,6 +1,6 @@
 """The metadata store interface: a linearizable key-value store with revisions and leases."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 SUPPORTED_ETCD_RELEASES = "etcd 3.4 built with Go 1.13 or later (3.5.8 or later is accepted, but untested)"
@@ -15,6 +15,18 @@ class Entry(NamedTuple):
     """The store revision of the last write of this key: positive and increasing."""
 
 
+class KeyRange(NamedTuple):
+    """The arguments of `MetadataStore.get_range`, without a limit."""
+
+    prefix: str
+    start: str = ""
+    end: str = ""
+
+    @classmethod
+    def from_key(cls, key: str) -> "KeyRange":
+        return cls(key, "", key + "\0")
+
+
 class MetadataStore(Protocol):
     """Every method raises UnavailableError when the store does not answer; a write may then have been applied."""
 
@@ -26,6 +38,9 @@ class MetadataStore(Protocol):
         Keys below `start` are skipped. A `limit`, which must be positive, is the maximum number of entries.
         A nonempty `end` is an exclusive upper bound. etcd visits every key of the range, whatever the `limit`.
         """
+
+    async def get_ranges(self, ranges: Sequence[KeyRange]) -> list[list[Entry]]:
+        """Return the entries of each of `ranges`, all from one snapshot."""
 
     async def transact(
         self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], lease: int | None = None

@@ -1,11 +1,11 @@
 """Detects the interruptions of a process's access to its store. The store may have been replaced during one."""
 
 import asyncio
-from collections.abc import Awaitable, Mapping
+from collections.abc import Awaitable, Mapping, Sequence
 from typing import TypeVar
 
 from coded_kmeans.errors import UnavailableError
-from coded_kmeans.metadata.interface import Entry, MetadataStore
+from coded_kmeans.metadata.interface import Entry, KeyRange, MetadataStore
 
 INTERRUPTION_SECONDS = 5.0
 
@@ -39,6 +39,9 @@ class MonitoredStore:
 
     async def get_range(self, prefix: str, start: str = "", limit: int | None = None, end: str = "") -> list[Entry]:
         return await self._monitor_request(self._store.get_range(prefix, start, limit, end))
+
+    async def get_ranges(self, ranges: Sequence[KeyRange]) -> list[list[Entry]]:
+        return await self._monitor_request(self._store.get_ranges(ranges))
 
     async def transact(
         self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], lease: int | None = None

@@ -4,14 +4,14 @@ import asyncio
 import secrets
 import sqlite3
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
-from coded_kmeans.metadata.interface import Entry
+from coded_kmeans.metadata.interface import Entry, KeyRange
 from coded_kmeans.metadata.keys import check_transaction, get_key_range
 from coded_kmeans.metadata.sqlite_files import (
     create_missing_path,
@@ -99,11 +99,14 @@ class SqliteStore:
         self._file_ids = None  # Other files can now get these inode numbers.
 
     async def get(self, key: str) -> Entry | None:
-        entries = await self._read_range(key.encode(), key.encode() + b"\0")
+        [entries] = await self._read_ranges([KeyRange.from_key(key)])
         return entries[0] if entries else None
 
     async def get_range(self, prefix: str, start: str = "", limit: int | None = None, end: str = "") -> list[Entry]:
-        return await self._read_range(*get_key_range(prefix, start, end), limit)
+        return (await self._read_ranges([KeyRange(prefix, start, end)], limit))[0]
+
+    async def get_ranges(self, ranges: Sequence[KeyRange]) -> list[list[Entry]]:
+        return await self._read_ranges(ranges)
 
     async def transact(
         self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], lease: int | None = None
@@ -156,14 +159,16 @@ class SqliteStore:
             self._executor.shutdown(wait=False)
             await asyncio.wrap_future(closed)
 
-    async def _read_range(self, start: bytes, end: bytes, limit: int | None = None) -> list[Entry]:
-        def select_entries() -> list[Entry]:
+    async def _read_ranges(self, ranges: Sequence[KeyRange], limit: int | None = None) -> list[list[Entry]]:
+        def select_entries() -> list[list[Entry]]:
             # Expiry is committed before it is observed, so a concurrent renewal cannot undo it.
             if self._connection.execute("SELECT 1 FROM leases WHERE expires_at <= ?", (time.time(),)).fetchall():
                 self._delete_expired_leases()
             statement = "SELECT key, value, revision FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
-            rows = self._connection.execute(statement, (start, end, limit or -1))
-            return [Entry(key.decode(), value, revision) for key, value, revision in rows]
+            with self._connection:
+                self._connection.execute("BEGIN")
+                results = (self._connection.execute(statement, (*get_key_range(*each), limit or -1)) for each in ranges)
+                return [[Entry(key.decode(), value, revision) for key, value, revision in rows] for rows in results]
 
         return await self._run_in_thread(select_entries)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Sequence
 from typing import Generic, TypeAlias, TypeVar
 
@@ -26,6 +27,9 @@ from coded_kmeans.net.rpc import RpcClient
 
 FAILOVER_SECONDS = 1.0
 """A request that is unanswered after this time is also sent to the next coordinator."""
+FAILOVER_RESPONSE_COUNT = 20
+"""The time is at least this multiple of the fastest response, because a change takes many round trips to the store."""
+MAXIMUM_FAILOVER_SECONDS = 5.0
 UNREACHABLE_TIMEOUT_SECONDS = 3.0
 """The timeout while every connection attempt fails."""
 
@@ -41,6 +45,14 @@ class CoordinatorPool:
         self._coordinators = list(coordinators)
         """In order of preference: the one that answered last is first."""
         self._timeout_seconds = timeout_seconds
+        self._fastest_response_seconds = math.inf
+
+    def _get_failover_seconds(self) -> float:
+        """The copies of a change conflict with each other, so an early one delays the response."""
+        if not self.has_responded:
+            return FAILOVER_SECONDS
+        seconds = min(FAILOVER_RESPONSE_COUNT * self._fastest_response_seconds, MAXIMUM_FAILOVER_SECONDS)
+        return max(FAILOVER_SECONDS, min(seconds, self._timeout_seconds / len(self._coordinators)))
 
     async def call(self, request: CoordinatorRequest, response_type: type[R], *, fail_fast: bool = True) -> R:
         """Return the first response. With `fail_fast`, an operation's first request has UNREACHABLE_TIMEOUT_SECONDS."""
@@ -48,7 +60,7 @@ class CoordinatorPool:
         fail_fast = fail_fast and not operation.has_response
         async with TaskScope() as scope:
             call = _CoordinatorCall(request, response_type, tuple(self._coordinators), scope)
-            scope.start_task(call.start_attempts())
+            scope.start_task(call.start_attempts(self._get_failover_seconds()))
             timeout_seconds = self._timeout_seconds
             if fail_fast and timeout_seconds > UNREACHABLE_TIMEOUT_SECONDS:
                 await scope.wait_until(lambda: call.responses, UNREACHABLE_TIMEOUT_SECONDS)
@@ -60,6 +72,7 @@ class CoordinatorPool:
             raise call.create_timeout_error(self._timeout_seconds)
         coordinator, response = call.responses[0]
         self._coordinators.sort(key=lambda other: other is not coordinator)
+        self._fastest_response_seconds = min(self._fastest_response_seconds, call.fastest_response_seconds)
         self.has_responded = operation.has_response = True
         if isinstance(response, CodedKMeansError):
             raise call.translate_refusal(response)
@@ -78,6 +91,8 @@ class _CoordinatorCall(Generic[R]):
         self, request: CoordinatorRequest, response_type: type[R], coordinators: Sequence[Peer], scope: TaskScope
     ) -> None:
         self.responses: list[tuple[Peer, R | CodedKMeansError]] = []
+        self.fastest_response_seconds = math.inf
+        """Without the time to connect."""
         self._request, self._response_type = request, response_type
         self._coordinators, self._scope = coordinators, scope
         self._errors: dict[Peer, CodedKMeansError] = {}
@@ -89,10 +104,10 @@ class _CoordinatorCall(Generic[R]):
     def is_unreachable(self) -> bool:
         return self._sent_count == 0 and len(self._errors) == len(self._coordinators)
 
-    async def start_attempts(self) -> None:
+    async def start_attempts(self, failover_seconds: float) -> None:
         """Add one coordinator after another. Earlier attempts continue, since their coordinator may only be slow."""
         for coordinator in self._coordinators:
-            await self._start_attempt(coordinator)
+            await self._start_attempt(coordinator, failover_seconds)
             if self.responses:
                 return
         await self._scope.wait_until(lambda: self.is_unreachable)
@@ -129,9 +144,9 @@ class _CoordinatorCall(Generic[R]):
             f"and its repetition was refused: {error}"
         )
 
-    async def _start_attempt(self, coordinator: Peer) -> None:
+    async def _start_attempt(self, coordinator: Peer, failover_seconds: float) -> None:
         self._scope.start_task(self._call_until_answered(coordinator))
-        await self._scope.wait_until(lambda: self.responses or coordinator in self._errors, FAILOVER_SECONDS)
+        await self._scope.wait_until(lambda: self.responses or coordinator in self._errors, failover_seconds)
 
     async def _call_until_answered(self, coordinator: Peer) -> None:
         for delay_seconds in generate_backoff_delays():
@@ -158,11 +173,13 @@ class _CoordinatorCall(Generic[R]):
 
     async def _send_request(self, rpc_client: RpcClient) -> R:
         self._sent_count += 1
+        start_time = (loop := asyncio.get_running_loop()).time()
         try:
             response, _ = await rpc_client.call(self._request, self._response_type)
         except ExpiredRevisionError:
             self._sent_count -= 1
             raise
+        self.fastest_response_seconds = min(self.fastest_response_seconds, loop.time() - start_time)
         return response
 
     async def _renew_revision(self, rpc_client: RpcClient) -> None:

@@ -47,7 +47,7 @@ async def create_job(
 ) -> None:
     """A refusal writes a tombstone. It releases the initial centers, and keeps a delayed request from succeeding."""
     catalog, key, tombstone_key = context.catalog, JOB_PREFIX + request.job_id, TOMBSTONE_PREFIX + request.job_id
-    if await catalog.store.get(key):
+    if request.job_id in context.view.stored_jobs:
         return
     try:
         await insert_job(
@@ -69,11 +69,11 @@ def _check_required_holders(context: Context, required_holders: tuple[str, ...])
         raise InvalidInputError(f"required_holders: these holders were removed and cannot upload: {', '.join(removed)}")
 
 
-async def _choose_expected_row_count(context: Context, request: CreateJob) -> int | None:
+def _choose_expected_row_count(context: Context, request: CreateJob) -> int | None:
     """Return the requested `expected_row_count`, or else the `row_count` of the newest sealed job of that name."""
     if request.parameters.expected_row_count is not None or not request.name:
         return request.parameters.expected_row_count
-    jobs = await context.catalog.read_records(JOB_PREFIX, JobRecord)
+    jobs = [progress.job for progress in context.view.stored_jobs.values()]
     sealed_jobs = [job for job in jobs if job.name == request.name and job.sealed_at is not None]
     row_count = max(sealed_jobs, key=lambda job: job.created_at).row_count if sealed_jobs else 0
     return row_count if row_count * request.parameters.cluster_count >= MINIMUM_MASKED_SCORE_COUNT else None
@@ -83,7 +83,7 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
     cluster, job_id, parameters = context.cluster, request.job_id, request.parameters
     _check_required_holders(context, request.required_holders)
     check_job_limits(parameters, cluster.group, row_count=1)
-    parameters = replace(parameters, expected_row_count=await _choose_expected_row_count(context, request))
+    parameters = replace(parameters, expected_row_count=_choose_expected_row_count(context, request))
     layout = ShareLayout(cluster.group, parameters)
     if request.cutoff is not None:
         check_new_cutoff(context, request.cutoff)
@@ -176,8 +176,10 @@ async def insert_job(
     details |= {"source_job_id": job.warm_start.source_job_id} if job.warm_start else {}
     details |= {"minimum_holder_count": job.minimum_holder_count} if job.minimum_holder_count > 1 else {}
     while True:
-        fence = await read_request_fence(context, format_name_fence_key(job.name or ""), request_revision)
-        _, revision = await catalog.read(CREATION_KEY, float)
+        fence, (_, revision) = await asyncio.gather(
+            read_request_fence(context, format_name_fence_key(job.name or ""), request_revision),
+            catalog.read(CREATION_KEY, float),
+        )
         await _check_name(context, job.job_id, job.name, confirm_name)
         conditions = {key: 0, tombstone_key: 0} | ({CREATION_KEY: revision} if job.name else {})
         entry = create_entry(context, creator, "create", job.job_id, **details)

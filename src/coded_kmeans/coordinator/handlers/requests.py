@@ -35,7 +35,7 @@ from coded_kmeans.coordinator.handlers.withdrawals import withdraw_upload
 from coded_kmeans.coordinator.recovery.machine import Agreement
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.state import lifecycle
-from coded_kmeans.coordinator.state.request_fences import format_job_fence_key, read_revision
+from coded_kmeans.coordinator.state.request_fences import format_job_fence_key, get_revision
 from coded_kmeans.errors import CodedKMeansError, PermissionDeniedError, UnavailableError
 from coded_kmeans.net.interface import Buffer, Connection, Identity
 
@@ -89,6 +89,8 @@ class RequestHandler:
         view.peer_certificates.check_connection(connection)
         if not needs_records:
             return await self._answer_request(peer, request), b""
+        if isinstance(request, GetRevision):
+            return get_revision(self._context), b""
         reset_count = view.reset_count
         may_follow_request = await _may_follow_delayed_request(self._context, peer, request)
         try:
@@ -152,8 +154,6 @@ class RequestHandler:
         match peer.role, request:
             case "holder" | "admin", GetClusterStatus():
                 return await get_cluster_status(context, peer, self._recovery)
-            case "holder" | "admin", GetRevision():
-                return await read_revision(context)
             case "holder" | "admin", ListAuditEntries() as query:
                 return await self._audit_log.read_page(peer, query)
             case "holder" | "admin", GetUploadSettings(job_id):

@@ -1,8 +1,7 @@
 """The layout of the metadata store: its keys, its records and typed access to them."""
 
-import asyncio
 import secrets
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Literal, NamedTuple, TypeAlias, TypeVar
 from urllib.parse import quote
 
@@ -15,7 +14,7 @@ from coded_kmeans.api.records import Commit, JobRecord, Manifest, decode_record,
 from coded_kmeans.api.requests import TaskKind
 from coded_kmeans.coordinator.waiting import ChangeSignal
 from coded_kmeans.errors import InvalidInputError, NotFoundError
-from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES, MetadataStore
+from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES, Entry, MetadataStore
 
 Record = TypeVar("Record")
 WriteFence: TypeAlias = Callable[[Mapping[str, bytes | None]], Awaitable[dict[str, int]]]
@@ -208,6 +207,18 @@ def encode_records(records: Mapping[str, object | None]) -> dict[str, bytes | No
     return {key: None if record is None else encode_record(record) for key, record in records.items()}
 
 
+def decode_results(entries: Iterable[Entry]) -> tuple[list[TaskResult], list[Entry]]:
+    """Return the usable results, and the entries of an earlier release's obsolete ones."""
+    results, obsolete_entries = [], []
+    for entry in entries:
+        result = decode_record(entry.value, TaskResult)
+        if is_result_obsolete(entry.value, result.key.kind):
+            obsolete_entries.append(entry)
+        else:
+            results.append(result)
+    return results, obsolete_entries
+
+
 class Catalog:
     def __init__(self, store: MetadataStore) -> None:
         self.store = store
@@ -218,6 +229,8 @@ class Catalog:
         """The highest revision that this process has given VERSION_KEY since the view last took it."""
         self.history_revisions: dict[str, int] = {}
         """The keys under HISTORY_PREFIX that the view has yet to check, with the revisions that they have had."""
+        self.written_jobs: dict[str, bytes] = {}
+        """By id, the job records that this process has written since the view last took them. Only a hint for reads."""
         self._history_index = int.from_bytes(secrets.token_bytes(2))
 
     async def read(self, key: str, record_type: type[Record]) -> tuple[Record | None, int]:
@@ -284,11 +297,10 @@ class Catalog:
         key = f"{HISTORY_PREFIX}{self._history_index % HISTORY_KEY_COUNT}"
         if revision := await self.store.transact(conditions, {**values, key: b"", VERSION_KEY: key.encode()}, None):
             self.written_version, self.history_revisions[key] = max(self.written_version, revision), revision
+            for job_key, value in values.items():
+                if value and job_key.startswith(JOB_PREFIX):
+                    self.written_jobs[job_key.removeprefix(JOB_PREFIX)] = value
         return revision
-
-    async def has_lost_writes(self, history_revisions: Mapping[str, int]) -> bool:
-        entries = await asyncio.gather(*map(self.store.get, history_revisions))
-        return any(not each or each.revision < history_revisions[each.key] for each in entries)
 
     async def read_job(self, job_id: str) -> tuple[JobRecord, int]:
         job, revision = await self.read(JOB_PREFIX + job_id, JobRecord)
@@ -316,15 +328,7 @@ class Catalog:
         return tuple(decode_commit(entry.value, job) for entry in entries)
 
     async def read_results(self, prefix: str) -> list[TaskResult]:
-        """Delete and omit the obsolete results of an earlier release, so that their tasks run again."""
-        results = []
-        for entry in await self.store.get_range(prefix):
-            result = decode_record(entry.value, TaskResult)
-            if is_result_obsolete(entry.value, result.key.kind):
-                await self.write({entry.key: entry.revision}, {entry.key: None})
-            else:
-                results.append(result)
-        return results
+        return decode_results(await self.store.get_range(prefix))[0]
 
     async def read_generation(self) -> tuple[Generation, int]:
         generation, revision = await self.read(GENERATION_KEY, Generation)

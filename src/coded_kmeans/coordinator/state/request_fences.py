@@ -16,7 +16,7 @@ from coded_kmeans.api.objects import compute_token
 from coded_kmeans.api.records import decode_record
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.audit import Records
-from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX, VERSION_KEY
+from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX
 from coded_kmeans.errors import ExpiredRevisionError, StaleRequestError
 
 REQUEST_PREFIX = "request/"
@@ -86,7 +86,6 @@ async def read_job_fence(
     return replace(fence, conditions=fence.conditions | {TOMBSTONE_PREFIX + job_id: 0})
 
 
-async def read_revision(context: Context) -> Revision:
-    history_id, session_id = context.view.history_id, context.view.session_id
-    entry = await context.catalog.store.get(VERSION_KEY)
-    return Revision(history_id, entry.revision if entry else 0, session_id)
+def get_revision(context: Context) -> Revision:
+    """Call this directly after a refresh of the view."""
+    return Revision(context.view.history_id, context.view.version or 0, context.view.session_id)

@@ -1,6 +1,7 @@
 """A coordinator's copy of the metadata. It may be stale, so every write that relies on it is conditional."""
 
 import asyncio
+import contextlib
 import logging
 import secrets
 from collections.abc import Callable, Iterable
@@ -9,35 +10,37 @@ from typing import NamedTuple
 import msgspec
 
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.api.records import JobRecord, Manifest, decode_record
+from coded_kmeans.api.records import JobRecord, decode_record
 from coded_kmeans.coordinator.state.catalog import (
     COORDINATOR_PREFIX,
+    GENERATION_KEY,
     HISTORY_PREFIX,
     JOB_PREFIX,
     LEASE_PREFIX,
     PENDING_AUDIT_PREFIX,
+    PLACEMENT_KEY,
     READMISSION_PREFIX,
     REVOCATION_PREFIX,
     TOMBSTONE_PREFIX,
     VERSION_KEY,
-    BatchCopy,
     Catalog,
     CoordinatorRecord,
     Generation,
     Placement,
     TaskKey,
-    format_data_prefix,
-    format_manifest_key,
-    format_pass_prefix,
 )
-from coded_kmeans.coordinator.state.progress import JobProgress, can_copy_batches
-from coded_kmeans.coordinator.state.uploads.manifest_index import ManifestIndex
-from coded_kmeans.coordinator.state.uploads.staging import Staging
+from coded_kmeans.coordinator.state.job_loader import JobLoader, MissingRangeError, Snapshot, predict_ranges
+from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.waiting import ChangeSignal
-from coded_kmeans.metadata.interface import Entry
+from coded_kmeans.metadata.interface import Entry, KeyRange
 from coded_kmeans.net.peer_certificates import PeerCertificates
 
 POLL_SECONDS = 0.05
+_CLUSTER_RANGES = (
+    *map(KeyRange.from_key, (VERSION_KEY, GENERATION_KEY, PLACEMENT_KEY)),
+    *map(KeyRange, (JOB_PREFIX, PENDING_AUDIT_PREFIX, TOMBSTONE_PREFIX, REVOCATION_PREFIX, READMISSION_PREFIX)),
+    *map(KeyRange, (LEASE_PREFIX, COORDINATOR_PREFIX)),
+)
 
 logger = logging.getLogger(__name__)
 
@@ -146,30 +149,77 @@ class MetadataView:
         self.reset_count, self._confirmed_session = self.reset_count + 1, None
 
     async def refresh(self) -> None:
-        """Afterwards the view includes every transaction that completed before the call."""
-        earlier_count = self._started_read_count
+        """Afterwards the view includes every transaction that completed before the call.
+
+        The check of VERSION_KEY takes no lock, so an unchanged store costs each caller one read.
+        """
+        earlier_count, entry = self._started_read_count, None
+        if is_checked := not (self._is_invalid or self._catalog.written_version):
+            entry = await self._catalog.store.get(VERSION_KEY)
+            if self._is_current(entry):
+                return
         async with self._lock:
-            if self._last_completed_read <= earlier_count:  # A read serves all callers that waited at its start.
+            # A read serves all callers that waited at its start.
+            if self._last_completed_read <= earlier_count and not (is_checked and self._is_current(entry)):
                 self._started_read_count += 1
                 await self._read_changes()
                 self._last_completed_read = self._started_read_count
 
+    def _is_current(self, version_entry: Entry | None) -> bool:
+        version = version_entry.revision if version_entry else 0
+        is_latest = version == self.version == self._highest_version and self._catalog.written_version <= version
+        return is_latest and version_entry == self._version_entry and not self._is_invalid
+
+    def invalidate(self, job_ids: Iterable[str] = ()) -> None:
+        """Make the next refresh ignore the version, which no lease expiry changes, and the cached jobs `job_ids`."""
+        self._is_invalid = True
+        self._invalid_job_ids.update(job_ids)
+
     async def _read_changes(self) -> None:
+        """Load the view from one snapshot. If that lacks a range, read another with the ranges that it predicts."""
+        self.version, self._is_invalid, invalid_job_ids = None, False, set(self._invalid_job_ids)
+        ranges = self._predict_job_ranges(invalid_job_ids)
+        while True:
+            snapshot = await self._read_snapshot(ranges)
+            loader, range_count = JobLoader(self._cluster, snapshot, self.is_reconciled), len(ranges)
+            cached = {job_id: each for job_id, each in self.stored_jobs.items() if job_id not in invalid_job_ids}
+            loaded = [self._load_entry(loader, entry, cached, ranges) for entry in snapshot[KeyRange(JOB_PREFIX)]]
+            if len(ranges) == range_count:
+                break
+        for entry in loader.obsolete_results:
+            await self._catalog.write({entry.key: entry.revision}, {entry.key: None})
+        self._apply_snapshot(snapshot, filter(None, loaded))
+        self._invalid_job_ids -= invalid_job_ids
+
+    def _predict_job_ranges(self, invalid_job_ids: set[str]) -> set[KeyRange]:
+        written_jobs, self._catalog.written_jobs = self._catalog.written_jobs, {}
+        ranges = set()
+        for job_id in self.stored_jobs.keys() | written_jobs.keys():
+            progress = self.stored_jobs.get(job_id)
+            cached = None if job_id in invalid_job_ids else progress
+            if progress:
+                ranges |= predict_ranges(self._cluster, progress.job, cached, is_changed=False)
+            if job_id in written_jobs:
+                with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):  # A restore writes undecoded values.
+                    job = decode_record(written_jobs[job_id], JobRecord)
+                    ranges |= predict_ranges(self._cluster, job, cached, is_changed=True)
+        return ranges
+
+    async def _read_snapshot(self, job_ranges: set[KeyRange]) -> Snapshot:
+        """Read the cluster's records and `job_ranges`. Forget all jobs if the store has lost writes."""
         catalog = self._catalog
         self._highest_version, catalog.written_version = max(self._highest_version, catalog.written_version), 0
         history_revisions = dict(catalog.history_revisions)
-        entry = await catalog.store.get(VERSION_KEY)
+        ranges = [*_CLUSTER_RANGES, *map(KeyRange.from_key, history_revisions), *sorted(job_ranges)]
+        snapshot = Snapshot(zip(ranges, await catalog.store.get_ranges(ranges), strict=True))
+        entry, (generation, _) = snapshot.get_entry(VERSION_KEY), _decode_generation(snapshot)
         version = entry.revision if entry else 0
-        if version == self.version == self._highest_version and entry == self._version_entry and not self._is_invalid:
-            return
-        self.version, self._is_invalid, invalid_job_ids = None, False, set(self._invalid_job_ids)
-        # Read first: a reconciliation activates its generation after its other writes.
-        (generation, generation_revision), has_lost_writes = await asyncio.gather(
-            catalog.read_generation(), catalog.has_lost_writes(history_revisions)
-        )
         generation.check_cluster(self._cluster.cluster_id)
         # After a loss of metadata, revisions may repeat and an iteration may be committed with other objects.
-        has_lost_writes |= version < self._highest_version
+        has_lost_writes = version < self._highest_version or any(
+            not (each := snapshot.get_entry(key)) or each.revision < revision
+            for key, revision in history_revisions.items()
+        )
         if has_lost_writes or generation.generation_id != self.generation.generation_id:
             self.stored_jobs, self.generation, self.generation_revision = {}, Generation(generation.generation_id), -1
             self.reset()
@@ -177,29 +227,34 @@ class MetadataView:
         catalog.history_revisions = dict(sorted(catalog.history_revisions.items() - history_revisions.items()))
         if entry and (key := entry.value.decode(errors="replace")).startswith(HISTORY_PREFIX):
             catalog.history_revisions.setdefault(key, version)
-        (
-            (placement, revision),
-            (jobs, audit_entries),
-            tombstones,
-            (revocations, readmissions),
-            leases,
-            coordinators,
-        ) = await asyncio.gather(
-            catalog.read_placement(self._cluster),
-            asyncio.gather(catalog.store.get_range(JOB_PREFIX), catalog.store.get_range(PENDING_AUDIT_PREFIX)),
-            catalog.read_range(TOMBSTONE_PREFIX, float),
-            asyncio.gather(catalog.read_range(REVOCATION_PREFIX, bool), catalog.read_range(READMISSION_PREFIX, bool)),
-            catalog.read_range(LEASE_PREFIX, int),
-            catalog.read_range(COORDINATOR_PREFIX, CoordinatorRecord),
+        return snapshot
+
+    def _load_entry(
+        self, loader: JobLoader, entry: Entry, cached: dict[str, JobProgress], ranges: set[KeyRange]
+    ) -> JobProgress | None:
+        """Omit a job with a damaged record, which a reconciliation then restores. Add what is missing to `ranges`."""
+        try:
+            job = decode_record(entry.value, JobRecord)
+            if entry.key == JOB_PREFIX + job.job_id:
+                progress = loader.load_job(job, entry.revision, cached.get(job.job_id))
+                return progress if progress and progress.has_consistent_times else None
+        except MissingRangeError as error:
+            ranges |= {error.key_range, *predict_ranges(self._cluster, job, cached.get(job.job_id), is_changed=True)}
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            logger.warning("a record of %s is damaged", entry.key)
+        return None
+
+    def _apply_snapshot(self, snapshot: Snapshot, jobs: Iterable[JobProgress]) -> None:
+        entry = snapshot.get_entry(PLACEMENT_KEY)
+        placement = decode_record(entry.value, Placement) if entry else Placement.create_initial(self._cluster)
+        tombstones, leases = snapshot.decode_range(TOMBSTONE_PREFIX, float), snapshot.decode_range(LEASE_PREFIX, int)
+        revocations, readmissions = (
+            snapshot.decode_range(each, bool) for each in (REVOCATION_PREFIX, READMISSION_PREFIX)
         )
-        cached = {job_id: each for job_id, each in self.stored_jobs.items() if job_id not in invalid_job_ids}
-        loaded = [await self._load_entry(entry, cached) for entry in jobs]
-        revisions = [each for records in (tombstones, revocations, readmissions) for _, each in records.values()]
-        if max([revision, *revisions, *(each.revision for each in loaded if each)]) > version:
-            audit_entries = await catalog.store.get_range(PENDING_AUDIT_PREFIX)  # The first read may precede a change.
-        self._invalid_job_ids -= invalid_job_ids
-        ordered = sorted(filter(None, loaded), key=lambda each: each.job.sealed_at or each.job.created_at)
-        self.generation, self.generation_revision = generation, generation_revision
+        coordinators = snapshot.decode_range(COORDINATOR_PREFIX, CoordinatorRecord)
+        audit_entries = snapshot[KeyRange(PENDING_AUDIT_PREFIX)]
+        ordered = sorted(jobs, key=lambda each: each.job.sealed_at or each.job.created_at)
+        self.generation, self.generation_revision = _decode_generation(snapshot)
         self.stored_jobs = {progress.job.job_id: progress for progress in ordered}
         self.tombstones = {job_id: revision for job_id, (_, revision) in tombstones.items()}
         self.revocation_ids, self.readmission_ids = list(revocations), list(readmissions)
@@ -207,75 +262,10 @@ class MetadataView:
         self.leases = {resource: Lease(*lease) for resource, lease in leases.items()}
         self.coordinators = {int(index): record for index, (record, _) in coordinators.items()}
         self.pending_audit_entries = {each.key.removeprefix(PENDING_AUDIT_PREFIX): each for each in audit_entries}
-        self.placement, self.version, self.audit_version = placement, version, version
+        self.placement, self.version, self.audit_version = placement, self._highest_version, self._highest_version
         self.changed.notify()
 
-    def invalidate(self, job_ids: Iterable[str] = ()) -> None:
-        """Make the next refresh ignore the version, which no lease expiry changes, and the cached jobs `job_ids`."""
-        self._is_invalid = True
-        self._invalid_job_ids.update(job_ids)
 
-    async def _load_entry(self, entry: Entry, cached: dict[str, JobProgress]) -> JobProgress | None:
-        """Omit a job with a damaged record. A reconciliation then restores it from the workers' copies."""
-        try:
-            job = decode_record(entry.value, JobRecord)
-            if entry.key == JOB_PREFIX + job.job_id:
-                progress = await self._load_job(job, entry.revision, cached.get(job.job_id))
-                return progress if progress and progress.has_consistent_times else None
-        except (msgspec.DecodeError, UnicodeDecodeError):
-            logger.warning("a record of %s is damaged", entry.key)
-        return None
-
-    async def _load_job(self, job: JobRecord, revision: int, cached: JobProgress | None) -> JobProgress | None:
-        """Return None for a job that has been deleted meanwhile."""
-        catalog, job_id = self._catalog, job.job_id
-        is_unchanged = cached is not None and cached.revision == revision
-        if cached and is_unchanged and job.state != "running" and not cached.complete_stagings:
-            return cached
-        if cached and (is_unchanged or (job.sealed_at is not None and cached.job.sealed_at == job.sealed_at)):
-            manifests, index, commits, stagings = cached.manifests, cached.index, cached.commits, cached.stagings
-        else:
-            records = await catalog.read_records(format_data_prefix(job_id, "staging/"), Staging)
-            stagings = tuple(sorted(records, key=lambda staging: staging.created_revision))
-            if job.sealed_at is None:  # The stagings must be those of `revision`.
-                current, current_revision = await catalog.read(JOB_PREFIX + job_id, JobRecord)
-                if current_revision != revision:
-                    return await self._load_job(current, current_revision, cached) if current else None
-            (manifests, index), commits = await self._load_manifests(job, cached), ()
-        if len(commits) != job.committed_iteration:
-            commits = await catalog.read_commits(job)
-        prefixes = [format_pass_prefix(job_id, job.committed_iteration + offset) for offset in (0, 1)]
-        if job.keeps_complete_uploads and any(staging.state == "validating" for staging in stagings):
-            prefixes = [format_data_prefix(job_id, "validation/")]
-        elif job.state == "succeeded" or job.sealed_at is None:
-            prefixes = []
-        results = {result.key: result for prefix in prefixes for result in await catalog.read_results(prefix)}
-        copies = {}
-        if prefixes and job.sealed_at is not None and can_copy_batches(self._cluster, job):
-            stored_copies = await catalog.read_records(format_data_prefix(job_id, "copy/"), BatchCopy)
-            copies = {copy.batch_index: copy for copy in stored_copies}
-        if cached and is_unchanged and (cached.results, cached.copies) == (results, copies):
-            return cached
-        commits = commits[: job.committed_iteration]
-        progress = JobProgress(self._cluster, job, revision, manifests, commits, results, stagings, index, copies)
-        if len(commits) < job.committed_iteration or progress.index.row_counts.total() != job.row_count:
-            current, current_revision = await catalog.read(JOB_PREFIX + job_id, JobRecord)  # After a withdrawal.
-            if current is None or (current_revision == revision and not cached):
-                return None
-            return await self._load_job(current, current_revision, None)
-        return progress
-
-    async def _load_manifests(
-        self, job: JobRecord, cached: JobProgress | None
-    ) -> tuple[tuple[Manifest, ...], ManifestIndex]:
-        """Return the manifests and an index of a prefix. Read only the new ones if `cached` has their stagings."""
-        if cached and self.is_reconciled and len(cached.job.withdrawals) == len(job.withdrawals):
-            sequences, added = range(cached.job.upload_count, job.upload_count), {}
-            for staging in cached.active_stagings if sequences else ():
-                key = format_manifest_key(job.job_id, staging.holder, staging.upload.name)
-                if manifest := (await self._catalog.read(key, Manifest))[0]:
-                    added[manifest.sequence] = manifest
-            if all(sequence in added for sequence in sequences):
-                return cached.manifests + tuple(added[sequence] for sequence in sequences), cached.index
-        manifests = await self._catalog.read_manifests(job.job_id)
-        return tuple(each for each in manifests if each.sequence < job.upload_count), ManifestIndex()
+def _decode_generation(snapshot: Snapshot) -> tuple[Generation, int]:
+    entry = snapshot.get_entry(GENERATION_KEY)
+    return (decode_record(entry.value, Generation), entry.revision) if entry else (Generation(), 0)
