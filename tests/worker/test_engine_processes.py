@@ -67,6 +67,12 @@ def run_job(cluster, row_count, uses_masks=False, **options):
     return report
 
 
+def count_thread_arenas(process):
+    """glibc reserves 64 MiB for each, of which the unused end is inaccessible."""
+    regions = [each for each in process.memory_maps(grouped=False) if (each.perms, each.path) == ("---p", "[anon]")]
+    return sum(int(each.addr.partition("-")[2], 16) % 2**26 == 0 and each.size > 2**20 for each in regions)
+
+
 def has_exited(process):
     with contextlib.suppress(psutil.NoSuchProcess):
         return process.status() == psutil.STATUS_ZOMBIE
@@ -81,6 +87,7 @@ def test_engines_start_for_large_attempts_are_replaced_and_end_with_their_worker
     report = run_job(cluster, 16_000, uses_masks=True)
     assert report["mask_coverage"] == 1 and report["stages"]["assign/argmin"]["sent_bytes"]
     assert workers[0].children() and not workers[-1].children()
+    assert not any(map(count_thread_arenas, [workers[0], *workers[0].children()])), "they return their pages at once"
 
     killed_engines = []
 

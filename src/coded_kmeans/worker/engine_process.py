@@ -26,7 +26,7 @@ from coded_kmeans.service.process import run_service
 from coded_kmeans.worker.engine import Engine
 from coded_kmeans.worker.engine_messages import ProcessUsage
 from coded_kmeans.worker.engine_service import EngineService
-from coded_kmeans.worker.heap import manage_heap, read_resident_bytes
+from coded_kmeans.worker.heap import manage_heap, read_resident_bytes, retain_heap
 
 PR_SET_PDEATHSIG = 1
 """From <linux/prctl.h>."""
@@ -110,6 +110,7 @@ def _run_engine(arguments: _Arguments) -> None:
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))  # It also ends a hung or stopped engine.
     if os.getppid() != arguments.worker_pid:
         return
+    retain_heap()
     with contextlib.suppress(OSError):
         Path("/proc/self/oom_score_adj").write_text(str(OOM_SCORE_ADJUSTMENT))
     ca_certificate, certificate, private_key = (Path(os.fsdecode(each)) for each in arguments.credential_paths)

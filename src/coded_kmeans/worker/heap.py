@@ -33,7 +33,10 @@ _library.malloc.restype = _library.sbrk.restype = ctypes.c_void_p
 
 
 def retain_heap() -> bool:
-    """Keep freed memory for reuse. Return whether the C library supports that."""
+    """Keep freed memory for reuse. Return whether the C library supports that.
+
+    Call it before a thread starts. That would get its own arena, which later threads share and which keeps nothing.
+    """
     if not hasattr(_library, "malloc_trim"):
         return False
     _library.mallopt(_M_MMAP_MAX, 0)

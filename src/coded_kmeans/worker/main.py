@@ -15,7 +15,7 @@ from coded_kmeans.storage.mounts import check_mount_point
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.worker.earlier_records import collect_evidence
 from coded_kmeans.worker.engine_process import ChildProcess
-from coded_kmeans.worker.heap import manage_heap, read_resident_bytes
+from coded_kmeans.worker.heap import manage_heap, read_resident_bytes, retain_heap
 from coded_kmeans.worker.host_resources import count_usable_cores, count_usable_memory_bytes
 from coded_kmeans.worker.service import EngineOptions, Worker
 from coded_kmeans.worker.shares import get_reserve_fraction
@@ -29,6 +29,7 @@ def _choose_default_engine_count(config_path: Path, budget_bytes: int) -> int:
 
 
 def run_worker(config_path: Path) -> None:
+    retain_heap()
     config = load_config(config_path, WorkerConfig)
     cluster, files = load_cluster(config_path, config)
     mount_state_path = config_path.with_name(f"worker-{config.index}.mount-point")
