@@ -194,7 +194,7 @@ class Heartbeat(Message, frozen=True):
     silent_peers: bytes = b""
     """The bitmap of the peers whose connection in some lane is open, but has delivered nothing for about 10 s."""
     link_report: bytes = b""
-    """An encoded `LinkReport`, or empty. Only a request for the status decodes it."""
+    """An array of `SITE_TRAFFIC`. Only a request for the status decodes it."""
 
 
 class Reported(Message, frozen=True):

@@ -1,24 +1,17 @@
 """What workers measure on their links. All of it derives from TCP's counters, which no share's value affects."""
 
 import functools
-from typing import TypeAlias
 
-import msgspec
+import numpy as np
 
 from coded_kmeans.api.config import ClusterConfig, normalize_operator
 from coded_kmeans.net.addresses import parse_address
 
+SITE_TRAFFIC = np.dtype([("peer_index", "<u4"), ("bytes_per_second", "<f4"), ("lateness_seconds", "<f4")])
+"""`Heartbeat.link_report` has one element for each other site to which the worker has recently sent.
 
-class SiteTraffic(msgspec.Struct, frozen=True, array_like=True):
-    """From one worker to the workers of another site."""
-
-    bytes_per_second: float
-    lateness_seconds: float
-    """The mean time from queueing a byte to its acknowledgement, on the median link."""
-
-
-LinkReport: TypeAlias = dict[str, SiteTraffic]
-"""By the name of each other site to which the worker has recently sent."""
+`peer_index` is the worker of that site's median link. Lateness is the time from queueing a byte to its acknowledgement.
+"""
 
 
 @functools.lru_cache(4)

@@ -15,7 +15,8 @@ from coded_kmeans.net.peer_certificates import compute_key_revocation_id
 
 BASE_TIMEOUT_SECONDS = 120.0
 TIMEOUT_SECONDS_PER_WORKER = 2.0
-POLL_SECONDS = 0.02
+POLL_SECONDS, POLL_SECONDS_PER_WORKER = 0.02, 0.001
+"""A status costs the coordinator time in proportion to the workers, and most while they lack links."""
 
 
 def wait_until_ready(directory: Path) -> None:
@@ -52,7 +53,7 @@ def wait_for_workers(
     `workers_by_key` has worker indexes by the revocation id of their keys. A revoked one is not expected.
     Neither are the `expired_workers`, as long as every group has a quorum without them.
     """
-    deadline = time.monotonic() + timeout_seconds
+    deadline, poll_seconds = time.monotonic() + timeout_seconds, POLL_SECONDS
     while True:
         expected_workers = list_expected_workers() if list_expected_workers else None
         try:
@@ -60,6 +61,7 @@ def wait_for_workers(
         except UnavailableError as error:
             cause = str(error)
         else:
+            poll_seconds = max(POLL_SECONDS, POLL_SECONDS_PER_WORKER * len(status.responsive_workers))
             expected_workers = status.worker_indexes if expected_workers is None else expected_workers
             expected_workers -= {workers_by_key[each] for each in status.revocation_ids if each in workers_by_key}
             if expired_workers and min(status.quorum_margins) >= 0:
@@ -75,4 +77,4 @@ def wait_for_workers(
                 )
         if time.monotonic() > deadline:
             raise UnavailableError(f"the cluster is not ready after {timeout_seconds:.0f} s: {cause}")
-        time.sleep(POLL_SECONDS)
+        time.sleep(poll_seconds)

@@ -7,9 +7,9 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
-import msgspec
+import numpy as np
 
-from coded_kmeans.api.link_reports import LinkReport, SiteTraffic
+from coded_kmeans.api.link_reports import SITE_TRAFFIC
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 from coded_kmeans.net.mesh import SAMPLE_SECONDS, LinkSample
 
@@ -17,12 +17,16 @@ AVERAGING_SECONDS = 15.0
 """The time constant of the exponential averages."""
 MINIMUM_BYTES = 2**14
 """A link with less traffic in that time is idle."""
+MINIMUM_AGE_SECONDS = 3 * SAMPLE_SECONDS
+"""A link that was idle is reported after this time. A burst in its first sample would look like a lasting backlog."""
 
 
 @dataclass(slots=True)
 class _Totals:
-    """Of one peer. All but `backlog_bytes` decay exponentially."""
+    """Of one peer, since it was last idle. The two sums decay exponentially."""
 
+    peer_index: int
+    start_time: float
     delivered_bytes: float = 0.0
     backlog_byte_seconds: float = 0.0
     backlog_bytes: float = 0.0
@@ -38,12 +42,12 @@ class _Totals:
         return self.backlog_byte_seconds / self.offered_bytes
 
 
-def _summarize_links(links: list[_Totals]) -> SiteTraffic:
-    """The median is weighted by traffic, so neither a paused peer nor those of other groups decide it."""
+def _summarize_links(links: list[_Totals]) -> tuple[int, float, float]:
+    """Return a SITE_TRAFFIC. The median is weighted by traffic, so no paused peer or other group decides it."""
     links = sorted(links, key=lambda link: link.lateness_seconds)
     weights = list(itertools.accumulate(link.delivered_bytes for link in links))
     median = links[bisect.bisect_left(weights, weights[-1] / 2)]
-    return SiteTraffic(weights[-1] / AVERAGING_SECONDS, median.lateness_seconds)
+    return median.peer_index, weights[-1] / AVERAGING_SECONDS, median.lateness_seconds
 
 
 class LinkMonitor:
@@ -51,7 +55,7 @@ class LinkMonitor:
 
     def __init__(self, sites: Sequence[str], own_index: int) -> None:
         self._sites, self._own_site = sites, sites[own_index]
-        self._totals = defaultdict[int, _Totals](_Totals)
+        self._totals: dict[int, _Totals] = {}
         self._silent_times: dict[int, float] = {}
         self._report, self._report_time = b"", -math.inf
 
@@ -60,7 +64,7 @@ class LinkMonitor:
             if sample.is_silent:
                 self._silent_times[sample.peer_index] = now
             if self._sites[sample.peer_index] != self._own_site:
-                totals = self._totals[sample.peer_index]
+                totals = self._totals.setdefault(sample.peer_index, _Totals(sample.peer_index, now))
                 totals.delivered_bytes += sample.delivered_bytes
                 totals.backlog_byte_seconds += sample.backlog_bytes * sample.seconds
                 totals.backlog_bytes = max(totals.backlog_bytes, sample.backlog_bytes)
@@ -78,9 +82,10 @@ class LinkMonitor:
             self._decay_totals(factor := math.exp(-min(elapsed_seconds, 2 * SAMPLE_SECONDS) / 2 / AVERAGING_SECONDS))
             links_by_site = defaultdict(list)
             for index, totals in self._totals.items():
-                links_by_site[self._sites[index]].append(totals)
-            report: LinkReport = {site: _summarize_links(links) for site, links in links_by_site.items()}
-            self._report, self._report_time = msgspec.msgpack.encode(report) if report else b"", now
+                if now >= totals.start_time + MINIMUM_AGE_SECONDS:
+                    links_by_site[self._sites[index]].append(totals)
+            self._report = np.array(list(map(_summarize_links, links_by_site.values())), SITE_TRAFFIC).tobytes()
+            self._report_time = now
             self._decay_totals(factor)
             for totals in self._totals.values():
                 totals.backlog_bytes = 0
