@@ -1,12 +1,12 @@
 """The checks of `cluster check`, from a host and from a client (journal/sites.md)."""
 
+import asyncio
 import resource
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 
-import psutil
 from cryptography.exceptions import InvalidSignature
 
 from coded_kmeans.api.cluster_requests import ClusterStatus
@@ -14,16 +14,27 @@ from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, Profile, W
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.cluster import certificates
 from coded_kmeans.cluster.configuration_check import check_stored_configurations
+from coded_kmeans.cluster.disk_check import check_disks, read_replaced_workers
 from coded_kmeans.cluster.enrollment import Credential, list_credentials
 from coded_kmeans.cluster.etcd import MemberConfig, find_etcd
 from coded_kmeans.cluster.etcd_peers import fetch_peer_states, fetch_serving_indexes
-from coded_kmeans.cluster.link_check import Finding, Kind, list_peers, probe_links, probe_services
+from coded_kmeans.cluster.link_check import (
+    Finding,
+    Kind,
+    Peer,
+    list_peers,
+    probe_client_links,
+    probe_links,
+    probe_services,
+)
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
+from coded_kmeans.net.interface import MAXIMUM_LANE
 from coded_kmeans.net.tls import create_ssl_context
+from coded_kmeans.worker.host_resources import count_usable_memory_bytes
 
 STATUS_TIMEOUT_SECONDS = 15.0
 RESERVED_FILE_COUNT = 256
-"""For a process's files and clients, in addition to one connection for each worker and coordinator."""
+"""For a process's files and clients, in addition to its connections to workers and coordinators."""
 
 
 def _run_check(kind: Kind, subject: str, check: Callable[[], object]) -> Finding:
@@ -34,8 +45,23 @@ def _run_check(kind: Kind, subject: str, check: Callable[[], object]) -> Finding
     return Finding(kind, subject)
 
 
-def check_host(directory: Path) -> list[Finding]:
-    """Check the bundle or cluster directory. Links pass only if the peers run."""
+def _list_workers(cluster: ClusterConfig, indexes: Collection[int]) -> list[Peer]:
+    return [peer for index, peer in enumerate(list_peers("worker", cluster.worker_addresses)) if index in indexes]
+
+
+def _probe_worker_links(cluster: ClusterConfig, workers: list[WorkerConfig]) -> list[Finding]:
+    """The workers of a host have the same routes. The coordinators show whether each one's certificate is accepted."""
+    indexes = set(range(len(cluster.worker_addresses))) - read_replaced_workers(workers)
+    coordinators, findings = list_peers("coordinator", cluster.coordinator_addresses), list[Finding]()
+    for config in (each for each in workers if each.index in indexes):
+        findings += probe_services(
+            cluster, config, coordinators if findings else _list_workers(cluster, indexes) + coordinators
+        )
+    return findings
+
+
+def check_host(directory: Path, worker_disk_bytes: int = 0) -> list[Finding]:
+    """Check the bundle or cluster directory. Only the links that its processes open are tested, so peers must run."""
     check_stored_configurations(directory)
     cluster = load_config(directory / "cluster.toml", ClusterConfig)
     workers = [load_config(path, WorkerConfig) for path in sorted(directory.glob("workers/*/config.toml"))]
@@ -50,14 +76,21 @@ def check_host(directory: Path) -> list[Finding]:
     findings.append(_run_check("limit", "open files", partial(_check_open_file_limit, cluster)))
     if workers:
         findings.append(_run_check("limit", "memory", partial(_check_memory, cluster, len(workers))))
+    mount_state_paths = {
+        config.data_directory: directory / kind / str(config.index) / f"{prefix}-{config.index}.mount-point"
+        for kind, prefix, configs in (
+            ("workers", "worker", workers),
+            ("coordinators", "coordinator", [each for each in coordinators if not each.etcd_endpoints]),
+            ("metadata", "etcd", members),
+        )
+        for config in configs
+    }
+    findings += check_disks(mount_state_paths, {each.data_directory for each in workers}, worker_disk_bytes)
     if members:
         findings.append(_run_check("service", "etcd program", find_etcd))
     if not has_valid_certificates:
         return findings
-    services: list[WorkerConfig | CoordinatorConfig] = [*workers, *coordinators]
-    for config in services[:1]:  # The processes of a host have the same routes.
-        context = create_ssl_context(config.ca_certificate, config.certificate, config.private_key)
-        findings += probe_services(cluster, context, config.create_routes(cluster))
+    findings += _probe_worker_links(cluster, workers)
     for config in coordinators[:1]:
         if config.etcd_ca_certificate and config.etcd_certificate and config.etcd_private_key:
             context = create_ssl_context(config.etcd_ca_certificate, config.etcd_certificate, config.etcd_private_key)
@@ -72,7 +105,7 @@ def check_host(directory: Path) -> list[Finding]:
 
 
 def check_profile(path: Path) -> list[Finding]:
-    """Check a client's certificate, and a coordinator's view of the workers and the clocks."""
+    """Check a client's certificate and links, and a coordinator's view of the workers and the clocks."""
     findings = _check_certificates(path)
     if any(finding.problem for finding in findings):
         return findings
@@ -81,7 +114,10 @@ def check_profile(path: Path) -> list[Finding]:
             status = client.get_cluster_status()
     except CodedKMeansError as error:
         return [*findings, Finding("service", "coordinators", str(error))]
-    cluster = load_config(load_config(path, Profile).cluster, ClusterConfig)
+    cluster = load_config((profile := load_config(path, Profile)).cluster, ClusterConfig)
+    workers = _list_workers(cluster, status.worker_indexes.intersection(status.responsive_workers))
+    peers = workers + list_peers("coordinator", cluster.coordinator_addresses)
+    findings += asyncio.run(probe_client_links(cluster, profile, peers))
     return [*findings, Finding("service", "coordinators"), *list_status_findings(cluster, status)]
 
 
@@ -93,6 +129,8 @@ def list_status_findings(cluster: ClusterConfig, status: ClusterStatus) -> list[
             problem = "it is not connected to the coordinator; run `cluster check` on its host"
         elif index in status.excluded_workers:
             problem = "it is excluded for wrong shares"
+        elif index in status.write_errors:
+            problem = f"it cannot store shares: {status.write_errors[index]}"
         elif index not in status.ready_workers:
             problem = "it lacks a link to a peer, or a comparison of its records; run `cluster check` on its host"
         findings.append(Finding("service", f"worker {index}", problem, site.name if site else None))
@@ -129,18 +167,19 @@ def _check_credential(credential: Credential) -> None:
 
 
 def _check_open_file_limit(cluster: ClusterConfig) -> None:
-    """The processes raise their soft limit to the hard one."""
+    """The processes raise their soft limit to the hard one. A worker without engines serves every lane itself."""
     limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    required_count = len(cluster.worker_addresses) + len(cluster.coordinator_addresses) + RESERVED_FILE_COUNT
+    peer_count = len(cluster.worker_addresses) + len(cluster.coordinator_addresses)
+    required_count = peer_count + MAXIMUM_LANE * cluster.group_size + RESERVED_FILE_COUNT
     if limit != resource.RLIM_INFINITY and limit < required_count:
         raise CodedKMeansError(f"the hard limit is {limit}, and a process needs {required_count}; raise `ulimit -Hn`")
 
 
 def _check_memory(cluster: ClusterConfig, worker_count: int) -> None:
-    if worker_count * cluster.worker_memory_budget_bytes > (total_bytes := psutil.virtual_memory().total):
+    if worker_count * cluster.worker_memory_budget_bytes > (total_bytes := count_usable_memory_bytes()):
         raise CodedKMeansError(
-            f"{worker_count} workers with a budget of {cluster.worker_memory_budget_bytes >> 20} MiB exceed this "
-            f"host's {total_bytes >> 20} MiB; lower worker_memory_budget_bytes in cluster.toml"
+            f"{worker_count} workers with a budget of {cluster.worker_memory_budget_bytes >> 20} MiB exceed the "
+            f"{total_bytes >> 20} MiB of this host or cgroup; lower worker_memory_budget_bytes in cluster.toml"
         )
 
 

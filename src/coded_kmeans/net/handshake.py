@@ -121,6 +121,25 @@ def _translate_error(error: OSError, address: str) -> Exception:
     return UnavailableError(f"TLS handshake with {address} failed: {error}")
 
 
+def parse_preamble(preamble: bytes, address: str) -> tuple[bytes, int]:
+    """Return the magic and the protocol version, or raise if the peer at `address` refuses this process."""
+    if preamble.startswith(REVOKED_MAGIC):
+        raise PermissionDeniedError(f"{address} refused the connection: this process's certificate is revoked")
+    if len(preamble) != PREAMBLE.size or not preamble.startswith((PREAMBLE_MAGIC, GREETING_MAGIC)):
+        raise RefusedError(f"{address} does not use the coded-kmeans protocol")
+    magic, version = PREAMBLE.unpack(preamble)
+    return magic, version
+
+
+def check_protocol_version(peer_version: int, address: str) -> None:
+    if peer_version != PROTOCOL_VERSION:
+        raise RefusedError(
+            f"{address} uses protocol version {peer_version}, "
+            f"but this process uses protocol version {PROTOCOL_VERSION}; "
+            "install the same release of coded-kmeans on both"
+        )
+
+
 async def _exchange_preambles(session: _Session, address: str, is_peer_revoked: bool, greeting: bytes) -> bytes:
     """Return the peer's greeting. It is empty if the server has none, or if the peer has none."""
     own_preamble = PREAMBLE.pack(REVOKED_MAGIC if is_peer_revoked else PREAMBLE_MAGIC, PROTOCOL_VERSION)
@@ -130,22 +149,13 @@ async def _exchange_preambles(session: _Session, address: str, is_peer_revoked: 
             await _flush_output(session)
             return b""
     peer_preamble = await _run_operation(session, lambda: session.stream.read_plaintext(PREAMBLE.size))
-    if peer_preamble.startswith(REVOKED_MAGIC):
-        raise PermissionDeniedError(f"{address} refused the connection: this process's certificate is revoked")
-    if len(peer_preamble) != PREAMBLE.size or not peer_preamble.startswith((PREAMBLE_MAGIC, GREETING_MAGIC)):
-        raise RefusedError(f"{address} does not use the coded-kmeans protocol")
-    peer_magic, peer_version = PREAMBLE.unpack(peer_preamble)
+    peer_magic, peer_version = parse_preamble(peer_preamble, address)
     if session.is_server and greeting and not is_peer_revoked and peer_version == PROTOCOL_VERSION:
         return await _exchange_greetings(session, PREAMBLE.pack(GREETING_MAGIC, PROTOCOL_VERSION), greeting)
     if session.is_server:
         session.stream.write_plaintext(own_preamble)
         await _flush_output(session)
-    if peer_version != PROTOCOL_VERSION:
-        raise RefusedError(
-            f"{address} uses protocol version {peer_version}, "
-            f"but this process uses protocol version {PROTOCOL_VERSION}; "
-            "install the same release of coded-kmeans on both"
-        )
+    check_protocol_version(peer_version, address)
     has_greeting = not session.is_server and peer_magic == GREETING_MAGIC
     return await _exchange_greetings(session, b"", greeting) if has_greeting else b""
 

@@ -209,17 +209,12 @@ class ObjectStore:
     def _get_name_lock(self, name: str) -> threading.Lock:
         return self._name_locks[hash(name) % len(self._name_locks)]
 
-    def _compute_checksum(self, name: str, data: bytes | bytearray | memoryview) -> bytes:
-        checksum = xxhash.xxh3_128(self._header + name.encode() + b"\0")
-        checksum.update(data)
-        return checksum.digest()
-
     def _read_or_remove(self, name: str, path: Path) -> memoryview | None:
         if (content := _read_file(path)) is None:
             return None
         if (owner_digest := _parse_owner_digest(path, content)) == self._owner_digest:
             data = memoryview(content)[_DATA_OFFSET:]
-            if content[_HEADER_BYTES:_DATA_OFFSET] == self._compute_checksum(name, data):
+            if content[_HEADER_BYTES:_DATA_OFFSET] == _compute_checksum(self._header, name, data):
                 return data
         elif owner_digest:  # Another worker's volume may have been mounted here.
             return None
@@ -232,7 +227,9 @@ class ObjectStore:
         sync_directory(self._directory)
 
     def _write_object(self, name: str, path: Path, data: bytes | bytearray | memoryview) -> None:
-        write = functools.partial(self._write_file, path, self._header, self._compute_checksum(name, data), data)
+        write = functools.partial(
+            self._write_file, path, self._header, _compute_checksum(self._header, name, data), data
+        )
         if self._get_reserve_fraction:
             fraction = self._get_reserve_fraction(name)
             self._reserve.run_write(functools.partial(write, keeps_margin=not fraction), len(data), fraction)
@@ -312,6 +309,19 @@ class ObjectStore:
         self._has_margin = self._get_reserve_fraction is not None and not is_file_system_root(self._directory)
         self.sharing_workers = list_sharing_workers(self._directory)
         self._opened_status, self._mount_point = status, find_mount_point(self._directory)
+
+
+def _compute_checksum(header: bytes, name: str, data: bytes | bytearray | memoryview) -> bytes:
+    checksum = xxhash.xxh3_128(header + name.encode() + b"\0")
+    checksum.update(data)
+    return checksum.digest()
+
+
+def peek_object(directory: Path, name: str) -> bytes | None:
+    """Return the data of an intact object of any owner, or None. A running store may have `directory` open."""
+    content = _read_file(directory / name) or b""
+    header, checksum, data = content[:_HEADER_BYTES], content[_HEADER_BYTES:_DATA_OFFSET], content[_DATA_OFFSET:]
+    return data if checksum == _compute_checksum(header, name, data) else None
 
 
 def _read_file(path: Path, byte_count: int | None = None) -> bytes | None:

@@ -15,15 +15,26 @@ app = typer.Typer()
 @app.command("check")
 def check_cluster(
     directory: Annotated[Path | None, typer.Argument(metavar="[DIR]", help="A cluster directory or bundle.")] = None,
-    profile: Annotated[Path | None, typer.Option(help="Check all workers and clocks at a coordinator instead.")] = None,
+    profile: Annotated[
+        Path | None, typer.Option(help="Check all workers and clocks, and a client's links, instead.")
+    ] = None,
+    worker_disk_mebibytes: Annotated[
+        int,
+        typer.Option(
+            "--worker-disk",
+            metavar="MIB",
+            min=0,
+            help="With DIR: the free space that each worker needs, as from `plan`.",
+        ),
+    ] = 1024,
     as_json: options.AsJson = False,
 ) -> None:
-    """Test this host's certificates, limits and links. Run it on every host while the cluster is up."""
+    """Test this host's certificates, limits, disks and links. Run it on every host while the cluster is up."""
     from coded_kmeans.cli.output.findings import print_findings
     from coded_kmeans.cluster.preflight import check_host, check_profile
 
     if directory is not None and profile is None:
-        findings = check_host(directory)
+        findings = check_host(directory, worker_disk_mebibytes * 2**20)
     elif directory is None and profile is not None:
         findings = check_profile(profile)
     else:
