@@ -18,6 +18,7 @@ from coded_kmeans.fields import _kernels
 from coded_kmeans.fields.binary import ACCUMULATE_GATE, BINARY_FIELD, MULTIPLY_GATE, XOR_GATE
 from coded_kmeans.fields.field import Field
 from coded_kmeans.mpc.runtime.execution import Execution
+from coded_kmeans.mpc.runtime.session import PREFIX_BYTES
 from coded_kmeans.mpc.slices.follower import Follower
 from tests.support.protocol import CURRENT_POSITION
 
@@ -121,7 +122,7 @@ class FactorMonitor:
         shares = defaultdict(dict, self._sent_batch_factors)
         for message in messages:
             if factors := self._factors_by_reply.get((message.sender, message.receiver, message.payload)):
-                shares[message.frame_header.run_id][message.sender] = factors
+                shares[message.tag[:PREFIX_BYTES], message.frame_header.run_id][message.sender] = factors
         return not all(
             is_consistent(
                 self._group, tuple((sender, each[index]) for sender, each in sorted(run.items()) if index < len(each))

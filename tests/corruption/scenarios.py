@@ -12,7 +12,7 @@ from coded_kmeans.coding.rmfe import ONES
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.assignment import plan_batch
-from coded_kmeans.mpc.masks.comparisons import EXTRA_WORD_BITS, compare_values, get_difference_scale
+from coded_kmeans.mpc.masks.format import count_leader_slices
 from coded_kmeans.mpc.masks.labels import convert_with_label_masks
 from coded_kmeans.mpc.masks.storage import load_stored_masks
 from coded_kmeans.mpc.primitives.sources import encode_constant
@@ -26,7 +26,7 @@ from tests.corruption.attempts import CLUSTER_COUNT, Scenario
 from tests.masks.support import convert_with_value_masks
 from tests.support.protocol import Faults, Network
 
-COMPARISON_KINDS = ("comparison-mask assign", "comparison prepare")
+COMPARISON_KINDS = ("comparison-mask assign", "comparison prepare", "leader-mask assign", "leader prepare")
 SINGLE_WORKER_KINDS = ("triple-product assign", "stored-mask assign", "prepare", *COMPARISON_KINDS)
 """The first worker has every role in which they differ from "assign"."""
 SLICED_KINDS = ("assign", *SINGLE_WORKER_KINDS, "compact-mask assign", "validate")
@@ -36,7 +36,8 @@ TASK_KINDS = (*SLICED_KINDS, "update", "transfer", "repair", "binary repair")
 def create_preparation(group, task, kind):
     """Return the task that prepares the masks of the assignment `task`."""
     mask_format = plan_batch(group, task.parameters, task.block_count).mask_format
-    mask_format = replace(mask_format, is_compact="compact" in kind, hides_comparisons="comparison" in kind)
+    mask_format = replace(mask_format, hides_comparisons=kind in COMPARISON_KINDS, serves_one_leader="leader" in kind)
+    mask_format = replace(mask_format, is_compact="compact" in kind)
     mask_format = mask_format.add_label_masks(group, CLUSTER_COUNT, task.parameters.label_bits)
     return PrepareTask(mask_format, plan_batch(group, task.parameters, task.block_count, mask_format).object_count)
 
@@ -51,15 +52,15 @@ class StoredMaskScenario(Scenario):
         self.task = replace(self.task, masks=tuple(results[0]), mask_format=preparation.mask_format)
 
 
-def convert_zeros(zeros, masks):
+def convert_zeros(zeros, masks, _scale):
     return convert_with_value_masks(zeros, masks), []
 
 
-def compare_with_zero(zeros, masks):
+def compare_with_zero(zeros, masks, scale):
     """Compare 0 with 0, and -1 with 0. Return bits and a list of values that are zero if both results are right."""
-    zeros, scale = zeros.reshape(-1), get_difference_scale(len(masks.bits) - 1 - EXTRA_WORD_BITS)
-    is_tie_lower, tie_minima = compare_values(zeros, zeros, masks, needs_minima=True)
-    is_lower, minima = compare_values(zeros, zeros - scale, masks, needs_minima=True)
+    zeros = zeros.reshape(-1)
+    is_tie_lower, tie_minima = masks.compare_values(zeros, zeros, needs_minima=True)
+    is_lower, minima = masks.compare_values(zeros, zeros - scale, needs_minima=True)
     return concatenate([is_tie_lower, is_lower + ONES]), [reshare(tie_minima), reshare(minima + scale)]
 
 
@@ -70,30 +71,43 @@ class PreparationScenario(Scenario):
         self.task = create_preparation(self.group, get_scenario(self.group, "assign", self.down_count).task, self.kind)
         self.objects, self.expected = {}, dict.fromkeys(self._build_program(self.group).outputs)
 
-    def _build_conversions(self, group):
+    def _build_conversions(self, slice_count, group):
         batch, mask_format = Program(group), self.task.mask_format
-        program = SliceProgram(batch, len(self.expected))
-        value_masks, label_masks = load_stored_masks(program, mask_format, list(self.expected), 1, True)
+        schedule = "single epoch" if mask_format.serves_one_leader else "any leader"
+        program = SliceProgram(batch, slice_count, schedule=schedule)
+        has_labels = slice_count <= count_leader_slices(group) or not mask_format.serves_one_leader
+        value_masks, label_masks = load_stored_masks(program, mask_format, list(self.expected), 1, has_labels)
         values = program.load_whole(encode_constant(batch, PRIME_FIELD, 0, mask_format.count_units(group), LANE_COUNT))
         test_masks = compare_with_zero if mask_format.hides_comparisons else convert_zeros
         labels = program.load_whole(encode_constant(batch, BINARY_FIELD, 0, mask_format.label_unit_count))
-        bits, minima = test_masks(values, value_masks)
-        outputs = [bits, concatenate([convert_with_label_masks(labels, label_masks), *minima])]
+        bits, minima = test_masks(values, value_masks, mask_format.scale)
+        outputs = [
+            bits,
+            concatenate([*([convert_with_label_masks(labels, label_masks)] if has_labels else []), *minima]),
+        ]
         batch.outputs = dict(zip([BINARY_FIELD.name, PRIME_FIELD.name], run_slices(program, outputs), strict=True))
         return batch
 
     def is_exact(self, attempt):
-        if len(attempt.outputs) < self.group.quorum:  # No attempt can use the masks.
+        positions = {position for position, outputs in attempt.outputs.items() if outputs}
+        if len(positions) < self.group.quorum:  # No attempt can use the masks.
             return True
         if attempt is not self.reference and all(
             outputs == self.reference.outputs[position] for position, outputs in attempt.outputs.items()
         ):
             return True
-        absent_positions = frozenset(range(self.group.size)).difference(attempt.outputs)
+        if self.task.mask_format.serves_one_leader:  # Every slice's label masks are used, and every leader's mask.
+            slice_counts = {count_leader_slices(self.group), len(positions)}
+        else:
+            slice_counts = {len(self.expected)}
+        return all(self._converts_zeros(attempt, positions, slice_count) for slice_count in slice_counts)
+
+    def _converts_zeros(self, attempt, positions, slice_count):
+        absent_positions = frozenset(range(self.group.size)) - positions
         network = Network(self.group, faults=Faults(stopped_positions=absent_positions))
         network.objects = {name: self._collect_shares(attempt, name) for name in self.expected}
         try:
-            results = network.run(self._build_conversions)
+            results = network.run(functools.partial(self._build_conversions, slice_count))
         except ProtocolError:
             return False
         for field in (BINARY_FIELD, PRIME_FIELD):

@@ -13,6 +13,8 @@ INJECTION_COUNTS = {
     "prepare": 15,
     "comparison-mask assign": 30,
     "comparison prepare": 15,
+    "leader-mask assign": 30,
+    "leader prepare": 20,
     "update": 40,
     "validate": 30,
     "transfer": 110,
@@ -38,6 +40,8 @@ EXPECTED_ROLES = {
     "stored-mask assign": {"message", "local", "opener"},
     "comparison-mask assign": FOLLOWER_ROLES | {"message", "local", "opener", "leader", "gates"},
     "comparison prepare": FOLLOWER_ROLES | {"message", "local", "opener", "leader", "gates"},
+    "leader-mask assign": FOLLOWER_ROLES | {"message", "local", "opener", "leader", "gates"},
+    "leader prepare": FOLLOWER_ROLES | {"message", "local", "opener", "leader", "gates"},
     "compact-mask assign": {"message", "local", "source", "king", "receiver", "anchor"},
     "transfer": RESHARE_ROLES - {"opener", "writer"} | RECEIVING_ROLES,
 }
@@ -47,6 +51,8 @@ DISTINCT_STAGES = {
     "compact-mask assign": {"unpack"},
     "comparison-mask assign": {"read", "mask check", "open to binary", "argmin", "minima"},
     "comparison prepare": {"coordinates", "flips"},
+    "leader-mask assign": {"read", "mask check", "open to binary", "argmin", "minima"},
+    "leader prepare": {"deal", "tables", "corrections", "result check"},
 }
 """Their other stages are those of any assignment."""
 

@@ -6,6 +6,8 @@ from coded_kmeans.lloyd.assignment import compute_score_weights
 from coded_kmeans.mpc.conversion.coordinates import exchange_tile_coordinates
 from coded_kmeans.mpc.masks.comparisons import compute_comparison_masks
 from coded_kmeans.mpc.masks.coordinates import MaskCoordinates
+from coded_kmeans.mpc.masks.leader_pads import combine_tables
+from coded_kmeans.mpc.masks.leader_storage import _verify_corrections
 from coded_kmeans.mpc.masks.storage import _verify_encodings, load_stored_masks, prepare_masks
 from coded_kmeans.mpc.primitives.evaluator import Wires
 from coded_kmeans.mpc.primitives.sources import encode_public
@@ -16,8 +18,8 @@ from coded_kmeans.mpc.slices.follower import Follower
 from coded_kmeans.mpc.slices.leader import _decode_replies, _Messages, deal_answers
 from coded_kmeans.mpc.slices.messages import REPLY
 from coded_kmeans.mpc.slices.pads import PadTable, _PadCode
-from coded_kmeans.mpc.slices.retention import RetainedSlots
-from coded_kmeans.mpc.slices.runner import PAD_STAGE, _Inputs, run_slices
+from coded_kmeans.mpc.slices.retention import LeaderMemory
+from coded_kmeans.mpc.slices.runner import PAD_STAGE, _add_slices, _Inputs
 from tests.corruption.campaign import MESSAGE_ROLE
 from tests.corruption.memory import WAITING_ROLE
 from tests.corruption.necessity import (
@@ -163,16 +165,12 @@ BUGS = {
     ),
     "loaded inputs": Bug(
         _Inputs.load_slice,
-        {
-            "self._checksums.get((load.sharing, slice_index))": (
-                "compute_checksum(self._select_shares(load, slice_index, shares))"
-            )
-        },
+        {"self._checksums.get((load.sharing, index))": ("compute_checksum(self._select_shares(load, index, shares))")},
         Injections("prepare", "loader", "load_slice", "shares"),
         has_wrong_factor,
     ),
     "sources of the loaded inputs": Bug(
-        run_slices,
+        _add_slices,
         {'kind="gates"': 'kind="effect"'},
         Injections("prepare", "loader", "record_checksums", "arrays"),
         has_wrong_factor,
@@ -225,9 +223,25 @@ BUGS = {
         Injections("prepare", "local", "encode_coordinates"),
     ),
     "slots that a leader retains": Bug(
-        RetainedSlots._recall_slots,
-        skip_self_check("a retained opening"),
-        Injections("comparison-mask assign", "leader", "_recall_slots", "retained"),
+        LeaderMemory._verify_arrays,
+        skip_self_check("a retained value"),
+        Injections("comparison-mask assign", "leader", "_combine_sign", "masked_differences"),
+    ),
+    "corrections that a leader has computed": Bug(
+        LeaderMemory._translate,
+        skip_self_check("a value to retain"),
+        Injections("leader prepare", "leader", "_encode_corrections"),
+    ),
+    "stored corrections": Bug(
+        _verify_corrections,
+        skip_self_check("the corrections of a mask", "session"),
+        Injections("leader-mask assign", "local", "split_objects", "objects"),
+    ),
+    "factors of leader masks": Bug(
+        combine_tables,
+        {"verify_shares([pads.factors])": "pass", "verify_shares([pads.word])": "pass"},
+        Injections("leader-mask assign", "local", "_combine_table", "combined"),
+        has_wrong_factor,
     ),
     "factors of new comparison masks": Bug(
         compute_comparison_masks,

@@ -11,7 +11,7 @@ from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.mpc.masks.format import STORED_GUARD_BITS
 from coded_kmeans.mpc.masks.labels import compute_label_masks, convert_with_label_masks
 from coded_kmeans.mpc.masks.storage import load_stored_masks
-from coded_kmeans.mpc.masks.values import compute_value_masks, get_scale, open_masked_values
+from coded_kmeans.mpc.masks.values import compute_value_masks, open_masked_values
 from coded_kmeans.mpc.runtime.session import ProtocolError
 from coded_kmeans.mpc.slices.primitives import evaluate_circuit
 from coded_kmeans.mpc.slices.program import SliceProgram
@@ -38,11 +38,17 @@ def create_corrupting_network(group, index):
 
 def collect_objects(outputs):
     """Return objects[name][position] of outputs[position][name]."""
-    names = next(iter(outputs.values()))
-    return {name: {position: shares[name].tobytes() for position, shares in outputs.items()} for name in names}
+    objects = collections.defaultdict(dict)
+    for position, arrays in outputs.items():
+        for name, shares in arrays.items():
+            objects[name][position] = shares.tobytes()
+    return dict(objects)
 
 
 def prepare_objects(group, mask_format, object_count, faults=NO_FAULTS):
+    if mask_format.serves_one_leader and object_count > 1:
+        objects = (prepare_objects(group, mask_format, 1, faults) for _ in range(object_count))
+        return {f"mask-{index}": each["mask-0"] for index, each in enumerate(objects)}
     network = Network(group, faults=faults)
     network.messages = collections.deque(maxlen=0)  # Those of 150 workers take several GB.
     return collect_objects(network.run(bind_preparation(mask_format, object_count)))
@@ -94,7 +100,7 @@ def bind_conversion(group, shares, mask_format, names, mask_count=1):
         else:
             masks = compute_value_masks(program, mask_format)
         own_values = program.load_columns(values.reshape(-1), -(-len(values) // program.slice_count) * LANE_COUNT)
-        (bits,) = run_slices(program, [convert_with_value_masks(own_values * get_scale(bit_count), masks)])
+        (bits,) = run_slices(program, [convert_with_value_masks(own_values * mask_format.scale, masks)])
         return bits.swap_axes(0, 1).reshape(bit_count, -1)[:, : len(values)]
 
     return bind_function(convert_values, Input(shares, group.product_degree))

@@ -5,16 +5,47 @@ A test fixes those slots, and derives the masks of each variant from its values.
 the same span in all variants, over the randomness of the runs alone.
 """
 
+import contextlib
+from unittest import mock
+
 import numpy as np
 
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME, PRIME_BITS, PRIME_FIELD
+from coded_kmeans.mpc.slices.pads import PadTable
 from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.mpc.slices.runner import run_slices
 from tests.support.protocol import bind_function
 from tests.support.scenarios import create_inputs
 from tests.support.sharing import embed_bits
+
+CHECK_FUNCTIONS = (
+    "coordinates.verify_shares",
+    "comparisons.verify_shares",
+    "leader_pads.verify_shares",
+    "leader_pads.verify_product_shares",
+)
+
+
+@contextlib.contextmanager
+def omit_binary_checks(field):
+    """In GF(2**8), omit the checks of shares and of epochs, which have pads and audits of their own.
+
+    Each bit of those pads would cost an execution. In F_p the checks are part of every view.
+    """
+
+    def build_table(table, *arguments):
+        initialize_table(table, *arguments)
+        table.check_shares = table.check_shares * 0
+
+    initialize_table = PadTable.__init__
+    with contextlib.ExitStack() as patches:
+        if field is BINARY_FIELD:
+            patches.enter_context(mock.patch.object(PadTable, "__init__", build_table))
+            for name in CHECK_FUNCTIONS:
+                patches.enter_context(mock.patch(f"coded_kmeans.mpc.masks.{name}", lambda *_: None))
+        yield
 
 
 def sample_constants(label, *shape):

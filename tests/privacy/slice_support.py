@@ -71,13 +71,13 @@ class ScriptedAgreement:
         while sum(decode_mask(report.results) == build_mask(runs) for report in reports) < group.quorum:
             yield None
         run_ids = {slice_index: run_id for run_id, slice_index in runs.items()}
-        yield RunSelection(self._step, tuple(run_ids[index] for index in range(script.slice_count)))
+        yield RunSelection(self._step, tuple(run_ids[index] for index in sorted(run_ids)))
 
 
-def patch_agreement(script):
+def patch_agreement(script, report_type=SliceReport):
     """Return a context in which the arbiter follows `script`."""
     return mock.patch.object(
-        SliceReport, "create_agreement", lambda report, group, *_: ScriptedAgreement(script, group, report.step)
+        report_type, "create_agreement", lambda report, group, *_: ScriptedAgreement(script, group, report.step)
     )
 
 

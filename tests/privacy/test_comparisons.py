@@ -10,14 +10,20 @@ from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
 from coded_kmeans.mpc.masks import comparisons
-from coded_kmeans.mpc.masks.comparisons import EXTRA_WORD_BITS, ComparisonMasks, get_difference_scale
+from coded_kmeans.mpc.masks.comparisons import EXTRA_WORD_BITS, ComparisonMasks
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.runtime.program import Program
 from coded_kmeans.mpc.slices.follower import Follower
 from coded_kmeans.mpc.slices.pads import PadTable
 from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.mpc.slices.runner import run_slices
-from tests.privacy.comparison_support import bind_slice_rows, embed_top_bits, sample_constants, share_slots
+from tests.privacy.comparison_support import (
+    bind_slice_rows,
+    embed_top_bits,
+    omit_binary_checks,
+    sample_constants,
+    share_slots,
+)
 from tests.privacy.slice_support import Script, list_runs, patch_agreement, reshare_product
 from tests.support.audit import RankTest
 from tests.support.protocol import Input, Network, add_input, bind_function
@@ -27,6 +33,10 @@ GROUP, PACKED_GROUP, PAIR_GROUP = GroupParameters(3, 1, 0), GroupParameters(5, 1
 BIT_COUNT, VALUE_COUNT = 1, 3
 TWO_RUNS = ((0, 0, 0), (1, 0, 0))
 parametrize_fields = pytest.mark.parametrize("field", [PRIME_FIELD, BINARY_FIELD], ids=["prime", "binary"])
+
+
+def get_difference_scale(bit_count):
+    return MaskFormat(bit_count, 1, hides_comparisons=True).scale
 
 
 def derive_masks(values, bit_count):
@@ -59,7 +69,7 @@ def measure_tournament_leak(field, group=GROUP, coalition=(0,), runs=((0, 0, 0),
         bits = extract_bits(open_shares(BINARY_FIELD, group, {key: each["0"] for key, each in outputs.items()}))
         assert not is_exact or (bits[:, 0, 0, 0] + 2 * bits[:, 0, 1, 0] == values.argmin(axis=1)).all()
 
-    with patch_agreement(Script(runs, coalition)):
+    with patch_agreement(Script(runs, coalition)), omit_binary_checks(field):
         return RankTest(run_scenario, coalition).measure_field_leak(field)
 
 
@@ -116,12 +126,12 @@ def test_openings_of_two_runs_leak_only_if_they_share_their_pads(monkeypatch):
 
 
 def test_sign_leaks_without_its_flip(monkeypatch):
-    def compare_without_flip(left, right, masks, needs_minima):
+    def compare_without_flip(masks, left, right, needs_minima):
         bits = comparisons.concatenate([masks.bits[:-1], masks.bits[-1:] * 0])
-        return compare_values(left, right, masks._replace(bits=bits), needs_minima)
+        return compare_values(masks._replace(bits=bits), left, right, needs_minima)
 
-    compare_values = comparisons.compare_values
-    monkeypatch.setattr(comparisons, "compare_values", compare_without_flip)
+    compare_values = ComparisonMasks.compare_values
+    monkeypatch.setattr(ComparisonMasks, "compare_values", compare_without_flip)
     assert measure_tournament_leak(BINARY_FIELD, is_exact=False) > 0
 
 
@@ -173,8 +183,8 @@ def test_preparation_leaks_with_a_known_output_of_the_code(monkeypatch, word_bit
         values, word = sample_words(program, mask_format, bit_count, degree)
         return values * (PRIME if bit_count == word_bits else 1), word
 
-    sample_words = comparisons._sample_words
-    monkeypatch.setattr(comparisons, "_sample_words", sample_known_words)
+    sample_words = comparisons.sample_words
+    monkeypatch.setattr(comparisons, "sample_words", sample_known_words)
     assert measure_preparation_leak(monkeypatch, (0,)) > 0
 
 
@@ -190,7 +200,7 @@ def measure_binary_preparation_leak(coalition, leader):
     def run_scenario(recorder, _variant):
         recorder.run_attempt(Network(group), lambda group: prepare_mask(Program(group)))
 
-    with patch_agreement(Script(list_runs(leader), coalition[-1:])):
+    with patch_agreement(Script(list_runs(leader), coalition[-1:])), omit_binary_checks(BINARY_FIELD):
         return RankTest(run_scenario, coalition).measure_target_field_leak(BINARY_FIELD)
 
 

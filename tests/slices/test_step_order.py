@@ -40,10 +40,10 @@ class Worker:
         self.steps = []
         """The attempt index and the run id of each step that was served."""
         channel = SimpleNamespace(compute=self._run_turn, sleep=asyncio.sleep, report=mock.Mock())
-        program = mock.Mock(slice_count=1, exchanges=())
+        program = mock.Mock(slice_count=1, exchanges=(), schedule="any leader")
         for _ in range(attempt_count):
             session = Session(GROUP, 0, bytes(32), channel, tasks, self.order)
-            self.runners.append(_Runner(program, session, session.begin_step(1)))
+            self.runners.append(_Runner(program, mock.Mock(sources=[]), session, session.begin_step(1)))
 
     async def _run_turn(self, kernel, byte_count):
         self.turn_count += 1
@@ -73,7 +73,7 @@ def run_worker(attempt_count, script):
         async with asyncio.TaskGroup() as tasks:
             with contextlib.ExitStack() as cleanup:
                 for runner in (worker := Worker(tasks, attempt_count)).runners:
-                    cleanup.callback(tasks.create_task(runner.run(mock.Mock())).cancel)
+                    cleanup.callback(tasks.create_task(runner.run([])).cancel)
                 cleanup.callback(lambda: [each.close() for each in worker.runners])
                 for _ in range(2):  # For `run`, and for the tasks that it starts.
                     await asyncio.sleep(0)

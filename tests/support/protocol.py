@@ -164,6 +164,7 @@ class Network:
         self.objects = {}
         self._random = random.Random(seed)
         self._arbiter = Arbiter(group)
+        self._arbiter.load.live = ~build_mask(faults.stopped_positions)
         self._sessions, self._contexts, self._results = {}, {}, {}
         self._suspended_positions = set()
         self._due_callbacks, self._paused_callbacks = {}, {}

@@ -13,20 +13,20 @@ from coded_kmeans.lloyd.layout import CountRanges
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.products import multiply_matrices
 from coded_kmeans.lloyd.sums import append_holder_weights, sum_clusters
-from coded_kmeans.mpc.masks.comparisons import ComparisonMasks, find_minimum_index, get_difference_scale
+from coded_kmeans.mpc.masks.comparisons import Comparator, find_minimum_index
 from coded_kmeans.mpc.masks.direct import convert_in_slices
 from coded_kmeans.mpc.masks.format import STORED_GUARD_BITS, MaskFormat
 from coded_kmeans.mpc.masks.labels import compute_label_masks, convert_with_label_masks
 from coded_kmeans.mpc.masks.slicing import Slicing, plan_slices, plan_stored_slices
 from coded_kmeans.mpc.masks.storage import load_stored_masks
-from coded_kmeans.mpc.masks.values import ValueMasks, get_scale, open_masked_values
+from coded_kmeans.mpc.masks.values import ValueMasks, open_masked_values
 from coded_kmeans.mpc.primitives.opening import verify_shares
 from coded_kmeans.mpc.primitives.recomputation import create_copies, join_copies, merge_copies, merge_stacked_copies
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_constant, generate_constants
 from coded_kmeans.mpc.runtime.program import Sharing, concatenate, rearrange
 from coded_kmeans.mpc.slices.primitives import evaluate_circuit, get_depth_price, reshare_bits
-from coded_kmeans.mpc.slices.program import SliceProgram
+from coded_kmeans.mpc.slices.program import Schedule, SliceProgram
 from coded_kmeans.mpc.slices.runner import run_slices
 
 
@@ -79,9 +79,9 @@ def _select_nearest(bits: Sharing) -> Sharing:
     return evaluate_circuit(build_argmin_circuit(cluster_count, bit_count, rounds), bits.swap_axes(0, 1))
 
 
-def _select_nearest_with_masks(scores: Sharing, masks: ValueMasks | ComparisonMasks) -> Sharing:
+def _select_nearest_with_masks(scores: Sharing, masks: ValueMasks | Comparator) -> Sharing:
     """As `_select_nearest`, for the scaled F_p scores[center, block * lane]."""
-    if isinstance(masks, ComparisonMasks):
+    if not isinstance(masks, ValueMasks):
         return find_minimum_index(scores, masks)
     bit_count, cluster_count, block_count = masks.format.bit_count, len(scores), scores.shape[1] // LANE_COUNT
     words = [each.reshape(-1, cluster_count, block_count).swap_axes(0, 1) for each in open_masked_values(scores, masks)]
@@ -119,12 +119,12 @@ def assign_rows(
         raise ValueError(f"{mask_format} does not fit scores of {bit_count} bits")
     slicing = _plan_copy(batch.group, parameters, block_count, mask_format)
     slices_per_copy, width = slicing.slice_count, slicing.item_count * LANE_COUNT
-    program = SliceProgram(batch, len(row_copies) * slices_per_copy, len(row_copies))
+    schedule: Schedule = "single epoch" if slicing.mask_format.serves_one_leader else "any leader"
+    program = SliceProgram(batch, len(row_copies) * slices_per_copy, len(row_copies), schedule)
     own_rows, label_masks = program.load_columns(join_copies(row_copies, slices_per_copy * width), width), None
     if mask_format:
         masks, label_masks = load_stored_masks(program, mask_format, mask_names, slicing.mask_count, needs_totals)
-        scale = get_difference_scale(bit_count) if mask_format.hides_comparisons else get_scale(bit_count)
-        weights = [compute_score_weights(each, parameters) * scale for each in create_copies(centers)]
+        weights = [compute_score_weights(each, parameters) * mask_format.scale for each in create_copies(centers)]
         program.stage = "scores"
         own_weights = program.load(lambda index, *copies: copies[index // slices_per_copy], weights, weights[0])
         labels = _select_nearest_with_masks(multiply_matrices(own_weights, own_rows[:column_count]), masks)

@@ -8,11 +8,12 @@ from typing import TYPE_CHECKING, TypeAlias
 from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment, PivotDecision, PivotReport
 from coded_kmeans.mpc.runtime.messages import BlockedReport, DealDecision, DealReport, Decision, InputDecision, Report
 from coded_kmeans.mpc.slices.agreement import SliceReport
+from coded_kmeans.mpc.slices.leader_runs import OwnSliceReport, SingleEpochReport
 from coded_kmeans.mpc.slices.messages import RunSchedule, RunSelection
 
 if TYPE_CHECKING:
     AnyReport: TypeAlias = Report
     AnyDecision: TypeAlias = Decision
 else:
-    AnyReport = BlockedReport | DealReport | PivotReport | SliceReport
+    AnyReport = BlockedReport | DealReport | PivotReport | SliceReport | SingleEpochReport | OwnSliceReport
     AnyDecision = DealDecision | InputDecision | PivotAssignment | PivotDecision | RunSchedule | RunSelection

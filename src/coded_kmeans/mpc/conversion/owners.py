@@ -40,7 +40,7 @@ class Direction:
     """The rows into which `translate` arranges a coordinate."""
     sample_secrets: Callable[[int, RandomStream], Array] | None
     """Returns secrets[slot, :] of a random free coordinate. None: its polynomials are uniform."""
-    translate: Callable[..., Array]
+    translate: Callable[[Array], Array]
     """Maps source secrets[slot, coordinate, :] to target secrets[slot, coordinate, :]."""
     prepare_rows: Callable[[Array], Array] = lambda shares: shares
     """An affine map of the shares[row of the code, :] that precedes the solution."""

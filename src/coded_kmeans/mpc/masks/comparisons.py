@@ -16,7 +16,7 @@ than `3 * unit / 2`. The leader adds `unit / 2`, and values are multiples of `2 
 """
 
 from dataclasses import replace
-from typing import NamedTuple
+from typing import NamedTuple, Protocol, Self
 
 import numpy as np
 
@@ -35,16 +35,17 @@ from coded_kmeans.fields.prime import PRIME, PRIME_BITS, PRIME_FIELD
 from coded_kmeans.mpc.conversion.owners import Direction
 from coded_kmeans.mpc.conversion.to_binary import create_binary_direction
 from coded_kmeans.mpc.masks.coordinates import MaskCoordinates, SourceShares
-from coded_kmeans.mpc.masks.format import MaskFormat, fits_comparison_mask
+from coded_kmeans.mpc.masks.format import WORD_BYTES, MaskFormat
 from coded_kmeans.mpc.primitives.opening import verify_shares
 from coded_kmeans.mpc.primitives.sources import sample_polynomials
 from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate
 from coded_kmeans.mpc.runtime.session import ProtocolError
 from coded_kmeans.mpc.slices.primitives import (
     evaluate_circuit,
-    open_and_recall_slots,
-    open_and_retain_slots,
+    get_slice_program,
+    open_and_retain,
     open_slots,
+    plan_retention,
     reshare,
 )
 from coded_kmeans.mpc.slices.program import SliceProgram
@@ -59,21 +60,53 @@ It is a sixteenth of the other circuits' price, since these masks are for passes
 """
 
 
+class Comparator(Protocol):
+    """The masks of some units of one run: shared ones, or its leader's."""
+
+    @property
+    def unit_count(self) -> int: ...
+
+    def select_units(self, start: int, stop: int) -> Self: ...
+
+    def compare_values(self, left: Sharing, right: Sharing, needs_minima: bool) -> tuple[Sharing, Sharing | None]:
+        """Return the degree-D bits[1, unit] of `right < left`, and with `needs_minima` the product-degree minima.
+
+        `left` and `right` are values[unit * lane] times the format's `scale`. The masks serve nothing else (leak).
+        """
+
+
 class ComparisonMasks(NamedTuple):
-    """One slice's masks, at degree D."""
+    """One slice's shared masks, at degree D."""
 
     bits: Sharing
     """bits[bit, unit]: the word of `r`, lowest bit first, and then whether the flip is -1."""
     factors: Sharing
     """factors[factor, unit * lane]: the flip and `b`."""
 
+    @property
+    def unit_count(self) -> int:
+        return self.bits.shape[1]
+
     def select_units(self, start: int, stop: int) -> "ComparisonMasks":
         return ComparisonMasks(self.bits[:, start:stop], self.factors[:, start * LANE_COUNT : stop * LANE_COUNT])
 
-
-def get_difference_scale(bit_count: int) -> int:
-    """Return the factor for values whose differences are below `2**bit_count` in magnitude."""
-    return 1 << PRIME_BITS - 1 - bit_count
+    def compare_values(self, left: Sharing, right: Sharing, needs_minima: bool) -> tuple[Sharing, Sharing | None]:
+        program, group = get_slice_program(left), left.program.group
+        word_direction, sign_direction = create_word_direction(group, len(self.bits) - 1), create_sign_direction(group)
+        program.stage = "open to binary"
+        masked = (right - left + self.factors[0] * self.factors[1]).reshape(-1, LANE_COUNT)
+        hops = plan_retention(program, self.unit_count, sign_direction.target_unit_size * WORD_BYTES)
+        masked_word, retained = open_and_retain(
+            masked, hops, lambda slots: slots[:, None], word_direction, retains=needs_minima
+        )
+        program.stage = "argmin"
+        is_right_lower = compute_sign(masked_word, self.bits[:-1])
+        if not needs_minima:
+            return is_right_lower, None
+        program.stage = "minima"
+        flipped_sign = (is_right_lower + self.bits[-1:]).reshape(-1, 1)
+        dealt, _ = open_and_retain(flipped_sign, retained, _combine_sign, sign_direction, retains=False)
+        return is_right_lower, select_minima(left, right, dealt, self.factors)
 
 
 def compute_centering(code: ConversionCode, word_bits: int) -> Array:
@@ -90,14 +123,14 @@ def create_word_direction(group: GroupParameters, word_bits: int) -> Direction:
     return replace(direction, translate=lambda slots: direction.translate(PRIME_FIELD.add(slots, offset)))
 
 
-def _compute_sign(masked_word: Sharing, mask_word: Sharing) -> Sharing:
+def compute_sign(masked_word: Sharing, mask_word: Sharing) -> Sharing:
     """Return bits[1, unit], the top bit of the difference of two words[bit, unit]."""
     word_bits, unit_count = masked_word.shape
     first_run_length = choose_first_run_length(word_bits, ROUND_TRIP_PRICE_BYTES / unit_count)
     return evaluate_circuit(build_sign_circuit(word_bits, first_run_length), masked_word, mask_word)
 
 
-def _sample_words(
+def sample_words(
     program: SliceProgram, mask_format: MaskFormat, word_bits: int, degree: int
 ) -> tuple[Sharing, Sharing]:
     """Return uniform centered values[slice, unit * lane] of `degree` in the batch, and a slice's word[bit, unit]."""
@@ -140,72 +173,61 @@ def _compute_flips(uniform_values: Sharing) -> Sharing:
 def compute_comparison_masks(program: SliceProgram, mask_format: MaskFormat) -> ComparisonMasks:
     """Return one new mask for each slice. A further output of the code, of two bits, converts the flips to binary."""
     batch, group = program.batch, program.group
-    if mask_format.is_compact or not fits_comparison_mask(group, mask_format.bit_count):
-        raise ValueError(f"{mask_format} is impossible in {group}")
-    values, word = _sample_words(program, mask_format, mask_format.bit_count + EXTRA_WORD_BITS, group.degree)
-    flip_masks, flip_word = _sample_words(program, mask_format, EXTRA_WORD_BITS, group.product_degree)
+    mask_format.validate(group)
+    values, word = sample_words(program, mask_format, mask_format.bit_count + EXTRA_WORD_BITS, group.degree)
+    flip_masks, flip_word = sample_words(program, mask_format, EXTRA_WORD_BITS, group.product_degree)
     uniform_values = sample_polynomials(batch, PRIME_FIELD, *values.shape)
     for each in (values, uniform_values):
         verify_shares([each])  # A wrong share would become a factor (leak).
 
     program.stage = "flips"
     flips = _compute_flips(program.load_rows(uniform_values).reshape(-1, LANE_COUNT))
-    masked = (1 - flips) * (get_difference_scale(0) // 2) + program.load_rows(flip_masks)
+    masked = (1 - flips) * (1 << PRIME_BITS - EXTRA_WORD_BITS) + program.load_rows(flip_masks)
     masked_word = open_slots(masked.reshape(-1, LANE_COUNT), create_word_direction(group, EXTRA_WORD_BITS))
-    flip_bits = _compute_sign(masked_word, flip_word)
+    flip_bits = compute_sign(masked_word, flip_word)
     return ComparisonMasks(concatenate([word + flip_bits, flip_bits]), concatenate([flips, program.load_rows(values)]))
 
 
-def _translate_signs(embedded_signs: Array, masked_differences: Array) -> Array:
+def create_sign_direction(group: GroupParameters) -> Direction:
+    """Return the direction in which a leader deals the two rows of secrets[slot, row, unit * lane] as they are."""
+    return Direction(group.degree, PRIME_FIELD, 2 * LANE_COUNT, 2, None, lambda secrets: secrets)
+
+
+def extract_signs(embedded_bits: Array, further_bits: Array | int = 0) -> Array:
+    """Return signs[slot, unit * lane], which are -1 where embedded_bits[slot, unit] and `further_bits` differ."""
+    is_negative = extract_lanes(embedded_bits).reshape(len(embedded_bits), -1).astype(np.uint64) ^ further_bits
+    return PRIME_FIELD.subtract(1, 2 * is_negative)
+
+
+def _combine_sign(embedded_bits: Array, masked_differences: Array) -> Array:
     """Return secrets[slot, row, unit * lane], whose rows are `s * m` and `s`."""
-    is_negative = extract_lanes(embedded_signs).reshape(masked_differences.shape).astype(np.uint64)
-    signs = PRIME_FIELD.subtract(1, 2 * is_negative)
-    return np.stack([PRIME_FIELD.multiply(signs, masked_differences), signs], axis=1)
+    signs = extract_signs(embedded_bits)
+    return np.stack([PRIME_FIELD.multiply(signs, masked_differences[:, 0]), signs], axis=1)
 
 
 def _subtract_products(dealt: Array, factors: Array) -> Array:
     return PRIME_FIELD.subtract(*PRIME_FIELD.multiply(dealt, factors))
 
 
-def compare_values(
-    left: Sharing, right: Sharing, masks: ComparisonMasks, needs_minima: bool
-) -> tuple[Sharing, Sharing | None]:
-    """Return the degree-D bits[1, unit] of `right < left`, and with `needs_minima` the minima at the product degree.
-
-    `left` and `right` are values[unit * lane] times `get_difference_scale`. `masks` serve nothing else (leak).
-    """
-    program, group = left.program, left.program.group
-    word_direction = create_word_direction(group, len(masks.bits) - 1)
-    sign_direction = Direction(group.degree, PRIME_FIELD, 2 * LANE_COUNT, 2, None, _translate_signs)
-    program.stage = "open to binary"
-    masked = (right - left + masks.factors[0] * masks.factors[1]).reshape(-1, LANE_COUNT)
-    if needs_minima:
-        masked_word, retained = open_and_retain_slots(masked, word_direction, sign_direction)
-    else:
-        masked_word = open_slots(masked, word_direction)
-    program.stage = "argmin"
-    is_right_lower = _compute_sign(masked_word, masks.bits[:-1])
-    if not needs_minima:
-        return is_right_lower, None
-    program.stage = "minima"
-    dealt = open_and_recall_slots((is_right_lower + masks.bits[-1:]).reshape(-1, 1), sign_direction, retained)
-    magnitudes = compute(_subtract_products, dealt, masks.factors, shape=left.shape, is_product=True)
-    return is_right_lower, (left + right - magnitudes) * HALF
+def select_minima(left: Sharing, right: Sharing, dealt: Sharing, factors: Sharing) -> Sharing:
+    """Return the minima, if the first row of `dealt * factors` less the second is `abs(right - left)`."""
+    magnitudes = compute(_subtract_products, dealt, factors, shape=left.shape, is_product=True)
+    return (left + right - magnitudes) * HALF
 
 
-def find_minimum_index(scaled: Sharing, masks: ComparisonMasks) -> Sharing:
+def find_minimum_index(scaled: Sharing, masks: Comparator) -> Sharing:
     """Return the degree-D index[bit, block] of the lowest of scaled[value, block * lane]. Ties go to the lowest index.
 
-    `scaled` has the values times `get_difference_scale`. Each comparison takes its own units of `masks` (leak).
+    `scaled` has the values times the format's `scale`. Each comparison takes its own units of `masks` (leak).
     """
     value_count, block_count = len(scaled), scaled.shape[1] // LANE_COUNT
-    if (value_count - 1) * block_count > masks.bits.shape[1]:
-        raise ValueError(f"{masks.bits.shape[1]} units cannot hide {(value_count - 1) * block_count} comparisons")
+    if (value_count - 1) * block_count > masks.unit_count:
+        raise ValueError(f"{masks.unit_count} units cannot hide {(value_count - 1) * block_count} comparisons")
     results, start = [], 0
     for pair_count in list_pair_counts(value_count):
         left, right = (scaled[side : 2 * pair_count : 2].reshape(-1) for side in range(2))
         own_masks = masks.select_units(start, start := start + pair_count * block_count)
-        is_right_lower, minima = compare_values(left, right, own_masks, needs_minima=len(scaled) > 2)
+        is_right_lower, minima = own_masks.compare_values(left, right, needs_minima=len(scaled) > 2)
         results.append(is_right_lower.reshape(pair_count, block_count))
         if minima is not None:
             minima = minima.reshape(pair_count, -1)

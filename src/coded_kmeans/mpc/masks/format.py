@@ -1,19 +1,26 @@
 """The public sizes of masks. A mask hides a fixed number of units."""
 
 import hashlib
+import math
 
 import msgspec
 
 from coded_kmeans.coding.conversion_code import ConversionCode, get_conversion_code
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.coding.rotation_code import get_rotation_code
+from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_BITS, PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES
 from coded_kmeans.mpc.runtime.dealing import Part
+from coded_kmeans.mpc.slices.pads import count_anchor_sets, count_anchors
 
 STORED_GUARD_BITS = 2
 SPARE_COMPARISON_BITS = 2
 """Below the adders of a comparison mask. They absorb the reductions modulo p."""
+SPARE_LEADER_BITS = 4
+"""The same for a leader mask, whose offset adds further reductions and is truncated."""
+LEADER_SLICE_FRACTION = 0.85
+"""Of the workers. The masks of the others are spares, which cost disk and preparation whether or not they are used."""
 WORD_BYTES = 8
 """The stripe code of GF(2**8) transposes the bits of this many bytes."""
 
@@ -30,10 +37,33 @@ class MaskFormat(msgspec.Struct, frozen=True):
     masks_per_object: int = 1
     hides_comparisons: bool = False
     """Whether a unit hides the comparison of two values, as in `comparisons.py`, instead of one value."""
+    serves_one_leader: bool = False
+    """Whether an object has one comparison mask for each leader, as in `leader_masks.py`."""
 
     def format_suffix(self, suffix: str = "") -> str:
         """Return the suffix of an object's name. It identifies this format, because no other can read the object."""
         return f"{hashlib.sha256(msgspec.msgpack.encode(self)).hexdigest()[:16]}-{suffix}"
+
+    def is_possible(self, group: GroupParameters) -> bool:
+        """Return whether the values leave the adders their guard bits.
+
+        Comparisons need E >= 1. A wrong answer would change the later openings of one run only (leak).
+        """
+        if not self.hides_comparisons:
+            return not self.serves_one_leader and self.count_dealt_bits(group) <= PRIME_BITS
+        spare_bits = SPARE_LEADER_BITS if self.serves_one_leader else SPARE_COMPARISON_BITS
+        fits_field = self.count_dealt_bits(group) + spare_bits <= PRIME_BITS
+        has_layout = not self.is_compact and (self.masks_per_object == 1 or not self.serves_one_leader)
+        return fits_field and has_layout and group.surplus_count > 0
+
+    def validate(self, group: GroupParameters) -> None:
+        if not self.is_possible(group):
+            raise ValueError(f"{self} is impossible in {group}")
+
+    @property
+    def scale(self) -> int:
+        """The factor that moves a value, or a difference with its sign and a leader's flip, to the top of F_p."""
+        return 1 << PRIME_BITS - self.bit_count - self.hides_comparisons - self.serves_one_leader
 
     def add_label_masks(self, group: GroupParameters, cluster_count: int, label_bits: int) -> "MaskFormat":
         """Return the format with masks for the labels of its scores. A compact one saves more with further masks."""
@@ -56,7 +86,7 @@ class MaskFormat(msgspec.Struct, frozen=True):
 
     def count_dealt_bits(self, group: GroupParameters) -> int:
         """Return the width of the adders. It must not exceed PRIME_BITS."""
-        return self.bit_count + group.guard_bits + 1 + self.hides_comparisons
+        return self.bit_count + group.guard_bits + 1 + self.hides_comparisons + self.serves_one_leader
 
     def get_code(self, group: GroupParameters) -> ConversionCode:
         """Return a code whose distance over F_p is above T (leak)."""
@@ -90,6 +120,29 @@ class MaskFormat(msgspec.Struct, frozen=True):
         """Return the F_p shares of the two factors of a comparison mask."""
         return 2 * LANE_COUNT * self.count_units(group)
 
+    def list_table_parts(self, group: GroupParameters) -> list[Part]:
+        """Return what an anchor of leader masks deals: the factors, the word, and the quotients of the pads."""
+        unit_count, set_count = self.count_units(group), count_anchor_sets(group) - 1
+        word_count = -(-self.stored_bit_count * unit_count // (set_count * WORD_BYTES))
+        return [
+            Part(PRIME_FIELD, -(-2 * LANE_COUNT * unit_count // set_count), group.degree),
+            Part(BINARY_FIELD, word_count * WORD_BYTES, group.degree, has_secrets=True),
+            Part(PRIME_FIELD, -(-LANE_COUNT * unit_count // set_count), group.product_degree - group.slot_count),
+        ]
+
+    def count_offset_bytes(self, group: GroupParameters) -> int:
+        """Return the top bytes of a leader's offset that it stores. The rest is a quarter of the adders' last bit."""
+        return -(-(self.count_dealt_bits(group) + 2) // 8)
+
+    def get_correction_shape(self, group: GroupParameters) -> tuple[int, int]:
+        """Return the units of a leader's corrections, and the bytes of each."""
+        return self.count_units(group), group.block_row_count * (WORD_BYTES + self.count_offset_bytes(group))
+
+    def _count_leader_bytes(self, group: GroupParameters) -> int:
+        table_bytes = count_anchors(group) * (1 + sum(part.byte_count for part in self.list_table_parts(group)))
+        label_bytes = count_leader_slices(group) * self.label_byte_count
+        return table_bytes + label_bytes + math.prod(self.get_correction_shape(group)) + WORD_BYTES
+
     def _count_encoding_bytes(self, group: GroupParameters, unseeded_count: float) -> int:
         if self.hides_comparisons:
             return self.count_factor_elements(group) * PRIME_FIELD.dtype.itemsize
@@ -97,6 +150,8 @@ class MaskFormat(msgspec.Struct, frozen=True):
         return length * (WORD_BYTES + SEED_BYTES) + round(min(unseeded_count, length) * share_bytes)
 
     def _count_bytes(self, group: GroupParameters, encoding_bytes: int) -> int:
+        if self.serves_one_leader:
+            return self._count_leader_bytes(group)
         return self.masks_per_object * (encoding_bytes + self.count_binary_bytes(group) + self.label_byte_count)
 
     def estimate_encoding_bytes(self, group: GroupParameters) -> int:
@@ -120,13 +175,13 @@ class MaskFormat(msgspec.Struct, frozen=True):
 
 def fits_mask(group: GroupParameters, bit_count: int) -> bool:
     """Return whether values of `bit_count` bits leave a mask its guard bits."""
-    return MaskFormat(bit_count, 1).count_dealt_bits(group) <= PRIME_BITS
+    return MaskFormat(bit_count, 1).is_possible(group)
 
 
 def fits_comparison_mask(group: GroupParameters, bit_count: int) -> bool:
-    """Return whether `group` can compare values whose differences are below `2**bit_count` in magnitude.
+    return MaskFormat(bit_count, 1, hides_comparisons=True).is_possible(group)
 
-    With E = 0, a wrong answer would change the later openings of one run only, whose masks serve all runs (leak).
-    """
-    dealt_bits = MaskFormat(bit_count, 1, hides_comparisons=True).count_dealt_bits(group)
-    return group.surplus_count > 0 and dealt_bits + SPARE_COMPARISON_BITS <= PRIME_BITS
+
+def count_leader_slices(group: GroupParameters) -> int:
+    """Return the most slices of a batch with leader masks. Any quorum can lead them."""
+    return min(math.ceil(LEADER_SLICE_FRACTION * group.size), group.quorum)

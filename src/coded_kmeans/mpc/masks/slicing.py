@@ -6,7 +6,7 @@ from typing import NamedTuple
 from coded_kmeans.coding.conversion_code import ConversionCode, get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.rotation_code import MAXIMUM_BIT_COUNT, get_rotation_code
-from coded_kmeans.mpc.masks.format import MaskFormat
+from coded_kmeans.mpc.masks.format import MaskFormat, count_leader_slices
 from coded_kmeans.mpc.slices.agreement import count_epoch_slices, count_planned_epochs
 from coded_kmeans.mpc.slices.pads import count_anchor_sets
 
@@ -29,6 +29,8 @@ class Slicing(NamedTuple):
 
     @property
     def object_count(self) -> int:
+        if self.mask_format.serves_one_leader:
+            return self.mask_count
         return self.mask_format.count_objects(self.slice_count * self.mask_count)
 
 
@@ -71,5 +73,7 @@ def plan_stored_slices(
     """As `plan_slices`, for slices that use stored masks of `mask_format`."""
     unit_count, mask_unit_count = item_count * item_unit_count, mask_format.count_units(group)
     slice_count = _choose_slice_count(group, unit_count, MAXIMUM_STORED_MASKS_PER_SLICE * MAXIMUM_MASK_UNITS)
+    if mask_format.serves_one_leader:  # A batch consumes the masks of all leaders.
+        slice_count = count_leader_slices(group)
     mask_count = -(-(-(-item_count // slice_count) * item_unit_count) // mask_unit_count)
     return _cut_items(group, mask_format, mask_count, item_count, item_unit_count)

@@ -18,6 +18,8 @@ from coded_kmeans.mpc.masks.comparisons import ComparisonMasks, compute_comparis
 from coded_kmeans.mpc.masks.encoding import EncodedShares, decode_mask_shares, measure_encoding
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.masks.labels import LabelMasks, compute_label_masks
+from coded_kmeans.mpc.masks.leader_masks import LeaderMasks
+from coded_kmeans.mpc.masks.leader_storage import load_leader_masks, prepare_leader_masks
 from coded_kmeans.mpc.masks.packing import pack_bits, unpack_bits
 from coded_kmeans.mpc.masks.values import ValueMasks, compute_value_masks
 from coded_kmeans.mpc.primitives.opening import verify_differences, verify_product_shares, verify_shares
@@ -45,6 +47,10 @@ def _verify_encodings(batch: Program, masks: ValueMasks) -> None:
 
 def prepare_masks(batch: Program, mask_format: MaskFormat, object_count: int) -> Sequence[Sharing]:
     """Return `object_count` objects of independent masks. All their shares are checked against the others'."""
+    if mask_format.serves_one_leader:
+        if object_count != 1:
+            raise ValueError(f"a preparation makes one object of leader masks, got object_count {object_count}")
+        return [prepare_leader_masks(batch, mask_format)]
     count = mask_format.masks_per_object
     program = SliceProgram(batch, object_count * count)
     factors: list[Sharing] = []
@@ -131,8 +137,10 @@ def _load_mask_rows(program: SliceProgram, part: Sharing, mask_count: int, row_c
 
 def load_stored_masks(
     program: SliceProgram, mask_format: MaskFormat, names: Sequence[str], mask_count: int, needs_label_masks: bool
-) -> tuple[ValueMasks | ComparisonMasks, LabelMasks | None]:
+) -> tuple[ValueMasks | ComparisonMasks | LeaderMasks, LabelMasks | None]:
     """Give each slice `mask_count` masks of its own. `names` are objects that no other attempt reads (leak)."""
+    if mask_format.serves_one_leader:
+        return load_leader_masks(program, mask_format, names, mask_count, needs_label_masks)
     batch, total_count = program.batch, program.slice_count * mask_count
     if not len(names) == len(set(names)) == mask_format.count_objects(total_count):
         raise ValueError(f"{len(set(names))} distinct objects of {mask_format} do not fit {total_count} masks")

@@ -47,11 +47,6 @@ def compute_offsets(code: ConversionCode, bit_count: int) -> Array:
     return np.repeat(offsets, LANE_COUNT, axis=1).astype(np.uint64)[:, None]
 
 
-def get_scale(bit_count: int) -> int:
-    """Return the factor that moves a value of `bit_count` bits to the top of a field element."""
-    return 1 << PRIME_BITS - bit_count
-
-
 def compute_value_masks(program: SliceProgram, mask_format: MaskFormat) -> ValueMasks:
     """Return one new mask for each slice."""
     batch, group, code = program.batch, program.group, mask_format.get_code(program.group)
@@ -72,8 +67,8 @@ def compute_value_masks(program: SliceProgram, mask_format: MaskFormat) -> Value
 def open_masked_values(scaled: Sharing, masks: ValueMasks) -> tuple[Sharing, Sharing]:
     """Return the degree-D bits[bit, unit] of the masked values and of their masks, lowest first.
 
-    `scaled` has them times `get_scale`, in whole units and at most the product degree. It must be the same polynomials
-    in all runs of a slice (leak), and `masks` serve nothing else (leak).
+    `scaled` has them times the format's `scale`, in whole units and at most the product degree. It must be the same
+    polynomials in all runs of a slice (leak), and `masks` serve nothing else (leak).
     """
     program, group, bit_count = get_slice_program(scaled), scaled.program.group, masks.format.bit_count
     mask_count, unit_count = len(masks.encodings) // program.slice_count, scaled.size // LANE_COUNT

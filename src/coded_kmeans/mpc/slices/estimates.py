@@ -22,16 +22,19 @@ def _list_pad_hops(group: GroupParameters, part: Part) -> list[Hop]:
     return [Hop(group.size - 1 - seed_count, part.byte_count), Hop(seed_count, SEED_BYTES)]
 
 
+def _count_epochs(program: SliceProgram) -> int:
+    if program.schedule != "any leader":
+        return 1
+    return count_planned_epochs(program.group, program.slice_count, program.copy_count)
+
+
 def list_hops(program: SliceProgram) -> list[Hop]:
     """Return one worker's mean messages if each slice has one run, and every follower replies to every step."""
     group, hops = program.group, []
     for slot_map in program.pad_layout.row_boundaries:
         epoch_hops = [hop for part in program.pad_layout.list_parts(slot_map) for hop in _list_pad_hops(group, part)]
         epoch_hops += [Hop(group.size - 1, count * DIGEST_BYTES) for count in (1 + len(slot_map.parts), 2)]
-        hops += [
-            Hop(count * count_planned_epochs(group, program.slice_count, program.copy_count), size)
-            for count, size in epoch_hops
-        ]
+        hops += [Hop(count * _count_epochs(program), size) for count, size in epoch_hops]
     run_count, seed_count = program.slice_count / group.size, group.privacy_threshold
     checksum_bytes = CHECKSUM_BYTES * program.batch.verifies_products
     for exchange in program.exchanges:
@@ -46,8 +49,7 @@ def list_hops(program: SliceProgram) -> list[Hop]:
 
 def estimate_fixed_bytes(program: SliceProgram, sharings: Sequence[Sharing]) -> int:
     """Count `sharings` and the planned epochs."""
-    epoch_count = count_planned_epochs(program.group, program.slice_count, program.copy_count)
-    pad_bytes = epoch_count * program.pad_layout.count_epoch_bytes()
+    pad_bytes = _count_epochs(program) * program.pad_layout.count_epoch_bytes()
     return sum(each.size * each.field.dtype.itemsize for each in sharings) + pad_bytes
 
 

@@ -17,7 +17,7 @@ from typing import NamedTuple
 import numpy as np
 
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coding.lagrange import Points, get_code
+from coded_kmeans.coding.lagrange import LagrangeCode, Points, get_code
 from coded_kmeans.fields.field import DIGEST_BYTES, LINE_BYTES, Array, Buffer, Field
 from coded_kmeans.mpc.runtime.dealing import Part, ShareReader
 from coded_kmeans.mpc.runtime.execution import compute_checksum
@@ -55,6 +55,20 @@ class PadRange(NamedTuple):
 def count_anchor_sets(group: GroupParameters) -> int:
     """Return the number of sets that a quorum can fill. It is at least 2."""
     return group.quorum // group.privacy_threshold
+
+
+def count_anchors(group: GroupParameters) -> int:
+    return count_anchor_sets(group) * group.privacy_threshold
+
+
+def compute_pad_weights(code: LagrangeCode, dealers: Points) -> tuple[Array, list[int]]:
+    """Return weights[leader, set, anchor], and the set that each leader skips: its own (leak), or else the first."""
+    count = code.group.privacy_threshold
+    anchor_sets = [dealers[start : start + count] for start in range(0, len(dealers), count)]
+    skipped_sets = [dealers.index(leader) // count if leader in dealers else 0 for leader in code.worker_points]
+    weights = np.stack([code.get_interpolation(anchors, code.worker_points) for anchors in anchor_sets], axis=1)
+    weights[code.worker_points, skipped_sets] = 0
+    return weights, skipped_sets
 
 
 class PadLayout:
@@ -161,10 +175,7 @@ class PadTable:
         self.field = field = slot_map.field
         code, boundaries = get_code(field, layout.group), layout.row_boundaries[slot_map]
         count = layout.group.privacy_threshold
-        anchor_sets = [dealers[start : start + count] for start in range(0, len(dealers), count)]
-        skipped_sets = [dealers.index(leader) // count if leader in dealers else 0 for leader in code.worker_points]
-        weights = np.stack([code.get_interpolation(anchors, code.worker_points) for anchors in anchor_sets], axis=1)
-        weights[code.worker_points, skipped_sets] = 0
+        weights, skipped_sets = compute_pad_weights(code, dealers)
         weights = weights.reshape(len(weights), -1)
         negated_weights = field.subtract(0, weights)
         pads, *tables = (_build_table(field, each.values(), (boundaries[-1] + 1, len(dealers))) for each in readers)

@@ -9,7 +9,7 @@ import numpy as np
 from coded_kmeans.circuits.schedule import Circuit
 from coded_kmeans.coding.rmfe import ONES
 from coded_kmeans.fields.binary import BINARY_FIELD
-from coded_kmeans.fields.field import Array
+from coded_kmeans.fields.field import DIGEST_BYTES, Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc.conversion.owners import Direction
 from coded_kmeans.mpc.primitives.evaluator import Wires, check_circuit_inputs, reembed_slots
@@ -19,7 +19,7 @@ from coded_kmeans.mpc.runtime.execution import compute_checksum
 from coded_kmeans.mpc.runtime.program import Sharing
 from coded_kmeans.mpc.runtime.session import Session
 from coded_kmeans.mpc.slices.pads import SlotMap
-from coded_kmeans.mpc.slices.program import Dealt, Exchange, SliceProgram, Transcript
+from coded_kmeans.mpc.slices.program import Dealt, Exchange, Retention, SliceProgram, Transcript
 
 MAXIMUM_HOP_BYTES = 2**25
 """Of all replies to a leader in one step. It bounds the leader's memory, and the delay of its link's other frames."""
@@ -122,88 +122,109 @@ def reshare_slot_sum(values: Sharing) -> Sharing:
     return reshare(values, _add_prime_slots)
 
 
-class RetainedOpening(NamedTuple):
-    """The hops of an opening whose slots its leader retains: the units of each, and their key."""
+class RetainedValues(NamedTuple):
+    """What a leader retains of some units: the units of each hop, and the key of their array, if there is one."""
 
     ranges: list[slice]
-    keys: range
+    keys: Sequence[int] = ()
 
 
-def _count_unit_bytes(masked: Sharing, direction: Direction) -> int:
-    target_bytes = direction.target_unit_size * direction.target_field.dtype.itemsize
-    return max(masked.shape[1] * masked.field.dtype.itemsize, target_bytes)
+def _create_opening_map(masked: Sharing) -> SlotMap:
+    return _create_slot_map(masked, reembed_slots if masked.field is BINARY_FIELD else keep_slots)
 
 
 def _add_opening(
     masked: Sharing,
-    direction: Direction,
-    ranges: list[slice],
+    direction: Direction | None,
+    translate: Callable[[Array], Array],
+    hops: dict[tuple[int, int], Retention | None],
     has_pads: bool,
-    retention_keys: Sequence[int] = (),
-    recall_keys: Sequence[int] = (),
 ) -> Sharing:
-    program, group, row_count = get_slice_program(masked), masked.program.group, direction.target_row_count
-    map_slots = reembed_slots if masked.field is BINARY_FIELD else keep_slots
-    slot_map, target_field, unit_size = _create_slot_map(masked, map_slots), direction.target_field, masked.shape[1]
-
-    def translate(*arrays: Array) -> Array:
-        *retained_slots, slots = arrays
-        return direction.translate(map_slots(slots)[:, None], *retained_slots).reshape(len(slots), -1)
+    """`hops` has the first and the end unit of each. Without a `direction`, the leader deals a few zeros."""
+    program, group, unit_size = get_slice_program(masked), masked.program.group, masked.shape[1]
+    field, row_count = (direction.target_field, direction.target_row_count) if direction else (BINARY_FIELD, 1)
 
     def start(_: Session, shares: Array) -> Transcript:
-        element_ranges = [slice(each.start * unit_size, each.stop * unit_size) for each in ranges]
+        element_ranges = [slice(first * unit_size, end * unit_size) for first, end in hops]
         dealt = yield from _exchange_ranges(np.ascontiguousarray(shares), element_ranges, row_count)
         return [dealt.shares[0].reshape(row_count, -1)]
 
-    counts = [each.stop - each.start for each in ranges]
-    exchanges = [
-        Exchange(
+    def create_exchange(unit_count: int, retention: Retention | None) -> Exchange:
+        dealt_count = unit_count * direction.target_unit_size if direction else DIGEST_BYTES
+        return Exchange(
             program.stage,
-            Part(masked.field, count * unit_size, group.product_degree),
-            translate,
-            (Part(target_field, count * direction.target_unit_size, group.degree, has_secrets=True),),
-            program.pad_layout.reserve_pads(slot_map, count * unit_size) if has_pads else None,
+            Part(masked.field, unit_count * unit_size, group.product_degree),
+            lambda values: translate(values).reshape(group.slot_count, -1),
+            (Part(field, dealt_count, group.degree, has_secrets=True),),
+            program.pad_layout.reserve_pads(_create_opening_map(masked), unit_count * unit_size) if has_pads else None,
             is_opening=True,
-            retention_key=retention_keys[index] if retention_keys else None,
-            recall_key=recall_keys[index] if recall_keys else None,
+            retention=retention,
         )
-        for index, count in enumerate(counts)
-    ]
-    shape = row_count, len(masked) * direction.target_unit_size // row_count
-    program.add_interaction(start, [masked], [output := Sharing(program, target_field, group.degree, shape)], exchanges)
+
+    exchanges = [create_exchange(end - first, retention) for (first, end), retention in hops.items()]
+    shape = row_count, sum(each.dealings[0].element_count for each in exchanges) // row_count
+    program.add_interaction(start, [masked], [output := Sharing(program, field, group.degree, shape)], exchanges)
     return output
 
 
-def open_and_translate(masked: Sharing, direction: Direction) -> Sharing:
+def plan_retention(program: SliceProgram, unit_count: int, unit_bytes: int) -> RetainedValues:
+    """Return the hops of a series of openings, none of which has more than `unit_bytes` per unit and worker."""
+    return RetainedValues(_split_hops(program, unit_count, unit_bytes))
+
+
+def open_slots(masked: Sharing, direction: Direction, has_pads: bool = True) -> Sharing:
     """Open masked[unit, :] to the leader, and return its degree-D dealing[target row, unit * :] of the translation.
 
-    In F_p the leader sees whole polynomials. They must be uniform at the product degree, and the same in all runs of
-    the slice (leak). In GF(2**8) they may differ between runs: a fresh pad hides all but the embedded bits (leak).
+    A fresh pad of each run hides all but the slots, or in GF(2**8) all but the embedded bits (leak).
     """
-    ranges = _split_hops(get_slice_program(masked), len(masked), _count_unit_bytes(masked, direction))
-    return _add_opening(masked, direction, ranges, has_pads=masked.field is BINARY_FIELD)
+    target_bytes = direction.target_unit_size * direction.target_field.dtype.itemsize
+    unit_bytes = max(masked.shape[1] * masked.field.dtype.itemsize, target_bytes)
+    ranges, map_slots = _split_hops(get_slice_program(masked), len(masked), unit_bytes), _create_opening_map(masked)
+    hops = dict.fromkeys((each.start, each.stop) for each in ranges)
+    return _add_opening(
+        masked, direction, lambda slots: direction.translate(map_slots.function(slots)[:, None]), hops, has_pads
+    )
 
 
-def open_slots(masked: Sharing, direction: Direction) -> Sharing:
-    """As `open_and_translate`, but in both fields a fresh pad of each run hides all but the slots (leak)."""
-    ranges = _split_hops(get_slice_program(masked), len(masked), _count_unit_bytes(masked, direction))
-    return _add_opening(masked, direction, ranges, has_pads=True)
+def open_and_translate(masked: Sharing, direction: Direction) -> Sharing:
+    """As `open_slots`, but in F_p the leader sees whole polynomials.
+
+    They must be uniform at the product degree, and the same in all runs of the slice (leak).
+    """
+    return open_slots(masked, direction, has_pads=masked.field is BINARY_FIELD)
 
 
-def open_and_retain_slots(
-    masked: Sharing, direction: Direction, recalling_direction: Direction
-) -> tuple[Sharing, RetainedOpening]:
-    """As `open_slots`. The leader retains the slots for one `open_and_recall_slots` in `recalling_direction`."""
-    program = get_slice_program(masked)
-    unit_bytes = max(_count_unit_bytes(masked, each) for each in (direction, recalling_direction))
-    ranges = _split_hops(program, len(masked), unit_bytes)
-    keys = range(len(program.exchanges), len(program.exchanges) + len(ranges))
-    return _add_opening(masked, direction, ranges, has_pads=True, retention_keys=keys), RetainedOpening(ranges, keys)
+def load_retained_values(
+    program: SliceProgram, hops: RetainedValues, values: Sharing, first_unit: int
+) -> RetainedValues:
+    """Return the `hops` with each leader's own values[unit, :] of the batch, from `first_unit` on."""
+    keys = list(itertools.islice(program.retention_keys, len(hops.ranges)))
+    for key, units in zip(keys, hops.ranges, strict=True):
+        program.retained_loads[key] = values, slice(first_unit + units.start, first_unit + units.stop)
+    return hops._replace(keys=keys)
 
 
-def open_and_recall_slots(masked: Sharing, direction: Direction, retained: RetainedOpening) -> Sharing:
-    """As `open_slots`. `direction.translate` also gets the `retained` slots[slot, unit * :] of the same units."""
-    return _add_opening(masked, direction, retained.ranges, has_pads=True, recall_keys=retained.keys)
+def open_and_retain(
+    masked: Sharing,
+    recalled: RetainedValues,
+    combine: Callable[..., Array],
+    direction: Direction | None = None,
+    has_pads: bool = True,
+    retains: bool = True,
+) -> tuple[Sharing, RetainedValues]:
+    """As `open_slots`, but the leader translates, and `retains`, `combine` of the slots and of any `recalled` array.
+
+    Without pads, `combine` gets the slots as they are, and the polynomials must reveal no more than those (leak).
+    """
+    program, map_slots = get_slice_program(masked), _create_opening_map(masked).function if has_pads else keep_slots
+    keys = list(itertools.islice(program.retention_keys, len(recalled.ranges) * retains))
+    hops: dict[tuple[int, int], Retention | None] = {
+        (units.start, units.stop): Retention(lambda slots, *arrays: combine(map_slots(slots), *arrays), recall_key, key)
+        for units, recall_key, key in itertools.zip_longest(recalled.ranges, recalled.keys, keys)
+    }
+    zeros_shape = program.group.slot_count, DIGEST_BYTES
+    translate = direction.translate if direction else lambda _: np.zeros(zeros_shape, np.uint8)
+    return _add_opening(masked, direction, translate, hops, has_pads), recalled._replace(keys=keys)
 
 
 def evaluate_circuit(circuit: Circuit, *inputs: Sharing) -> Sharing:

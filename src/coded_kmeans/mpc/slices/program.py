@@ -5,9 +5,10 @@ is padded with zeros.
 """
 
 import functools
+import itertools
 from collections.abc import Callable, Generator, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple, TypeAlias
+from typing import Literal, NamedTuple, TypeAlias
 
 import numpy as np
 
@@ -32,21 +33,32 @@ Transcript: TypeAlias = Generator[Array, Dealt, Sequence[Array]]
 """Yields the flat shares that enter each exchange, and is sent its dealings. Returns the outputs."""
 
 
+Schedule: TypeAlias = Literal["any leader", "single epoch", "own slices"]
+"""With leader masks, a worker leads at most one run: of any slice, or in a preparation the slice at its position."""
+
+
+class Retention(NamedTuple):
+    """How an opening uses the values that only the leader holds. Each is recalled at most once."""
+
+    combine: Callable[..., Array]
+    """Takes the slots and any recalled array, and returns the argument of `translate`."""
+    recall_key: int | None
+    key: int | None
+    """If set, the leader retains the combined array under this key."""
+
+
 @dataclass(frozen=True)
 class Exchange:
     """One round trip. The leader decodes the `reply`, and deals `translate` of its slots[slot, column]."""
 
     stage: str
     reply: Part
-    translate: Callable[..., Array]
+    translate: Callable[[Array], Array]
     dealings: tuple[Part, ...]
     pads: PadRange | None = None
     is_opening: bool = False
     """Whether the leader learns the mapped slots. The pads then hide only the rest of the polynomials."""
-    retention_key: int | None = None
-    """If set, the leader of an opening retains its slots under this key, for one later exchange of the run."""
-    recall_key: int | None = None
-    """If set, the slots that were retained under this key are the first argument of `translate`."""
+    retention: Retention | None = None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -62,6 +74,8 @@ class Load(NamedTuple):
     sharing: Sharing
     select: Callable[..., Array]
     sources: Sequence[Sharing]
+    is_per_leader: bool = False
+    """Whether `select` takes the position of the run's leader instead."""
 
 
 def _select_columns(width: int, slice_index: int, shares: Array) -> Array:
@@ -74,14 +88,19 @@ def _select_columns(width: int, slice_index: int, shares: Array) -> Array:
 class SliceProgram(Program):
     """The program of each of `slice_count` slices of `batch`. The index of an exchange is its *step*."""
 
-    def __init__(self, batch: Program, slice_count: int, copy_count: int = 1) -> None:
+    def __init__(
+        self, batch: Program, slice_count: int, copy_count: int = 1, schedule: Schedule = "any leader"
+    ) -> None:
         """The slices form `copy_count` equal ranges, whose results the caller compares."""
         super().__init__(batch.group)
-        self.copy_count = copy_count
+        self.copy_count, self.schedule = copy_count, schedule
         self.batch, self.slice_count, self.stage = batch, slice_count, batch.stage
         self.pad_layout = PadLayout(batch.group)
         self.loads: list[Load] = []
         self.exchanges: list[Exchange] = []
+        self.retention_keys = itertools.count()
+        self.retained_loads: dict[int, tuple[Sharing, slice]] = {}
+        """By key, the rows of a worker's own array in the batch that it retains when it begins to lead."""
         self.reshare_steps: dict[Sharing, range] = {}
         """The steps whose dealings alone determine a sharing."""
 
@@ -98,6 +117,14 @@ class SliceProgram(Program):
         """Return each slice's own `row_count` entries along the first axis of `values`."""
         template = values.derive(shape=(row_count, *values.shape[1:]))
         return self.load(lambda index, shares: shares[index * row_count :][:row_count], [values], template)
+
+    def load_leader_row(self, values: Sharing) -> Sharing:
+        """Return the entry of `values` at the position of the run's leader. It must serve one run (leak)."""
+        if self.schedule == "any leader":
+            raise ValueError(f"with schedule {self.schedule!r}, a worker may lead several runs")
+        sharing = values.derive(program=self, shape=values.shape[1:])
+        self.loads.append(Load(sharing, lambda leader, shares: shares[leader], [values], is_per_leader=True))
+        return sharing
 
     def load_columns(self, values: Sharing, width: int) -> Sharing:
         """Return each slice's own `width` entries along the last axis of `values`."""

@@ -4,16 +4,17 @@ import asyncio
 import functools
 import heapq
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 import numpy as np
 
 from coded_kmeans.coding.lagrange import Points
-from coded_kmeans.fields.field import Array
+from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.field import DIGEST_BYTES, Array
 from coded_kmeans.mpc.runtime.codeword import append_checksum, remove_checksum
 from coded_kmeans.mpc.runtime.execution import Execution, compute_checksum
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
-from coded_kmeans.mpc.runtime.program import Operation, Sharing
+from coded_kmeans.mpc.runtime.program import Operation, Shape, Sharing
 from coded_kmeans.mpc.runtime.session import Payload, Session, Step
 from coded_kmeans.mpc.runtime.step_order import StepOrder
 from coded_kmeans.mpc.slices.agreement import SliceReport
@@ -21,10 +22,11 @@ from coded_kmeans.mpc.slices.anchors import Epoch
 from coded_kmeans.mpc.slices.estimates import estimate_fixed_bytes, estimate_slice_memory, list_hops
 from coded_kmeans.mpc.slices.follower import Follower
 from coded_kmeans.mpc.slices.leader import Leader, deal_answers
+from coded_kmeans.mpc.slices.leader_runs import OwnSliceReport, SingleEpochReport
 from coded_kmeans.mpc.slices.messages import HEADER, REPLY, REQUEST, SEEDS, SHARES, Frames, RunSchedule, RunSelection
 from coded_kmeans.mpc.slices.pads import PadTable
 from coded_kmeans.mpc.slices.program import Load, SliceProgram
-from coded_kmeans.mpc.slices.retention import RetainedSlots
+from coded_kmeans.mpc.slices.retention import LeaderMemory, RetainedArray
 
 PAD_STAGE = "slices"
 LEADER_THREAD_DIVISOR = 16
@@ -33,6 +35,7 @@ STEPS_PER_TURN = 8
 """The event loop receives frames after this many steps of followers. They run on its thread: in a busy virtual
 machine, handing over the GIL costs more than a step (journal/slices.md)."""
 BLOCKED_RUN_SECONDS = 2.0
+REPORT_TYPES = {"any leader": SliceReport, "single epoch": SingleEpochReport, "own slices": OwnSliceReport}
 
 
 class _Inputs:
@@ -40,36 +43,52 @@ class _Inputs:
 
     def __init__(self, program: SliceProgram) -> None:
         self._program = program
-        self.sources = list(dict.fromkeys(each for load in program.loads for each in load.sources))
+        retained_sources = [source for source, _ in program.retained_loads.values()]
+        self.sources = list(
+            dict.fromkeys([*(each for load in program.loads for each in load.sources), *retained_sources])
+        )
         self._factors = [load for load in program.loads if load.sharing in program.lifetimes.guarded]
-        self.factor_sources = list(dict.fromkeys(each for load in self._factors for each in load.sources))
+        factor_sources = (each for load in self._factors for each in load.sources)
+        self.factor_sources = list(dict.fromkeys([*factor_sources, *retained_sources]))
         self._checksums: dict[tuple[Sharing, int], int] = {}
+        self._retained_checksums: dict[int, int] = {}
 
     @staticmethod
-    def _select_shares(load: Load, slice_index: int, shares: dict[Sharing, Array]) -> Array:
-        return load.select(slice_index, *map(shares.__getitem__, load.sources))
+    def _select_shares(load: Load, index: int, shares: dict[Sharing, Array]) -> Array:
+        return load.select(index, *map(shares.__getitem__, load.sources))
 
     async def record_checksums(self, session: Session, _: Step, *arrays: Array) -> list[Array | None]:
-        shares = dict(zip(self.factor_sources, arrays, strict=True))
+        program, shares = self._program, dict(zip(self.factor_sources, arrays, strict=True))
 
         def compute_checksums() -> None:
             for load in self._factors:
-                for index in range(self._program.slice_count):
+                for index in range(program.group.size if load.is_per_leader else program.slice_count):
                     self._checksums[load.sharing, index] = compute_checksum(self._select_shares(load, index, shares))
+            for key, (source, rows) in program.retained_loads.items():
+                self._retained_checksums[key] = compute_checksum(shares[source][rows])
 
         await session.channel.compute(compute_checksums, sum(each.nbytes for each in arrays))
         return []
 
-    def load_slice(self, shares: dict[Sharing, Array], slice_index: int, execution: Execution) -> None:
+    def load_slice(self, shares: dict[Sharing, Array], slice_index: int, leader: int, execution: Execution) -> None:
         for load in self._program.loads:
-            checksum = self._checksums.get((load.sharing, slice_index))
-            execution.add_input(load.sharing, self._select_shares(load, slice_index, shares), checksum)
+            index = leader if load.is_per_leader else slice_index
+            checksum = self._checksums.get((load.sharing, index))
+            execution.add_input(load.sharing, self._select_shares(load, index, shares), checksum)
+
+    def load_retained(self, shares: dict[Sharing, Array]) -> dict[int, RetainedArray]:
+        return {
+            key: RetainedArray(shares[source][rows], self._retained_checksums[key])
+            for key, (source, rows) in self._program.retained_loads.items()
+        }
 
 
 class _Runner:
-    def __init__(self, program: SliceProgram, session: Session, step: Step) -> None:
+    def __init__(self, program: SliceProgram, inputs: _Inputs, session: Session, step: Step) -> None:
         self._program, self._session, self._step, self._size = program, session, step, session.group.size
-        self._load_slice: Callable[[int, Execution], None] | None = None
+        self._inputs = inputs
+        self._shares: dict[Sharing, Array] | None = None
+        self._finished_memory: LeaderMemory | None = None
         self._epochs: dict[int, Epoch] = {}
         self._tables: dict[int, list[PadTable]] = {}
         self._slice_indexes: dict[int, int] = {}
@@ -105,9 +124,8 @@ class _Runner:
         finally:
             self.close()
 
-    async def run(self, load_slice: Callable[[int, Execution], None]) -> list[Array | None]:
-        """Return each output of the selected runs, with a first axis for the slices."""
-        session, program, self._load_slice = self._session, self._program, load_slice
+    async def _follow_schedule(self, arrays: Sequence[Array]) -> RunSelection:
+        session, self._shares = self._session, dict(zip(self._inputs.sources, arrays, strict=True))
         session.step_order.heaps.append(self._heap)
         self._tasks.append(session.start_background_task(self._serve_followers()))
         self._tasks.append(session.start_background_task(self._report_blocked_runs()))
@@ -116,6 +134,18 @@ class _Runner:
         while isinstance(decision := await session.receive_decision(self._step.number), RunSchedule):
             self._apply_schedule(decision)
         assert isinstance(decision, RunSelection)
+        return decision
+
+    async def collect_retained_values(self, arrays: Sequence[Array]) -> list[Array | None]:
+        """Return what this worker retains at the end of its run and its checksum, or None twice without such a run."""
+        await self._follow_schedule(arrays)
+        if (memory := self._finished_memory) is None:
+            return [None, None]
+        return await self._session.channel.compute(memory.join_entries, memory.byte_count)
+
+    async def run(self, arrays: Sequence[Array]) -> list[Array | None]:
+        """Return each output of the selected runs, with a first axis for the slices."""
+        session, program, decision = self._session, self._program, await self._follow_schedule(arrays)
         if [self._slice_indexes.get(run_id) for run_id in decision.run_ids] != list(range(program.slice_count)):
             raise RuntimeError("the selection does not have exactly one run of each slice")
         for run_id in self._slice_indexes.keys() - decision.run_ids:
@@ -144,10 +174,10 @@ class _Runner:
             task.cancel()
         for each in (self._tables, self._followers, self._leaders, self._leader_tasks, self._tasks):
             each.clear()
-        self._load_slice = None
+        self._shares = self._finished_memory = None
 
     def _report(self, is_urgent: bool) -> None:
-        report = SliceReport(
+        report = REPORT_TYPES[self._program.schedule](
             self._step.number,
             self._program.slice_count,
             len(self._program.exchanges),
@@ -157,7 +187,7 @@ class _Runner:
             encode_mask(self._silent_followers),
             self._frame_counts[SEEDS] + self._frame_counts[SEEDS | REQUEST],
             self._frame_counts[SHARES] + self._frame_counts[SHARES | REQUEST],
-            has_inputs=self._load_slice is not None,
+            has_inputs=self._shares is not None,
             copy_count=self._program.copy_count,
         )
         self._session.channel.report(report, is_urgent)
@@ -211,6 +241,7 @@ class _Runner:
         for run_id, slice_index in schedule.started_runs.items():
             if run_id in self._slice_indexes:
                 raise RuntimeError(f"run {run_id} was started twice")
+            self._verify_mask_use(run_id, slice_index)
             self._slice_indexes[run_id] = slice_index
             if run_id // self._size in self._tables:
                 self._start_follower(run_id)
@@ -218,6 +249,12 @@ class _Runner:
                 self._leader_tasks[run_id] = session.start_background_task(self._lead_run(run_id))
         for run_id in schedule.cancelled_runs:
             self._cancel_run(run_id)
+
+    def _verify_mask_use(self, run_id: int, slice_index: int) -> None:
+        """A leader mask serves one run, and so does the code output of a slice of its preparation (leak)."""
+        schedule = self._program.schedule
+        if schedule != "any leader" and (run_id >= self._size or (schedule == "own slices" and run_id != slice_index)):
+            raise RuntimeError(f"run {run_id} of slice {slice_index} would reuse a mask with schedule {schedule!r}")
 
     async def _run_epoch(self, index: int) -> None:
         epoch = self._epochs[index]
@@ -242,14 +279,17 @@ class _Runner:
         session, exchanges = self._session, self._program.exchanges
         leader, has_quorum = self._leaders[run_id] = Leader(session.group, session.position, exchanges), asyncio.Event()
         self._send_frames(run_id, leader.start())
-        for step, exchange in enumerate(map(RetainedSlots(session).bind_exchange, exchanges)):
+        memory = LeaderMemory(session, self._inputs.load_retained(self._shares or {}))
+        for step, exchange in enumerate(map(memory.bind_exchange, exchanges)):
             await has_quorum.wait()
             seeded_positions = leader.choose_seeded_positions()
             create_seeds = functools.partial(self._create_seeds, run_id, step, seeded_positions)
             hops = leader.advance(
                 await session.channel.compute(
                     functools.partial(deal_answers, session, exchange, leader.get_replies(step), create_seeds),
-                    self._size * exchange.dealings[0].byte_count // LEADER_THREAD_DIVISOR,
+                    self._size
+                    * max(exchange.reply.byte_count, exchange.dealings[0].byte_count)
+                    // LEADER_THREAD_DIVISOR,
                 ),
                 seeded_positions,
             )
@@ -258,6 +298,7 @@ class _Runner:
                 self._send_frames(run_id, hops.pop())
             self._led_steps[run_id] = leader.step
             self._report(is_urgent=leader.step == len(exchanges))
+        self._finished_memory = memory
 
     def _get_follower(self, run_id: int) -> Follower:
         if (follower := self._followers.get(run_id)) is None:
@@ -265,9 +306,11 @@ class _Runner:
         return follower
 
     def _start_follower(self, run_id: int) -> None:
-        assert self._load_slice is not None
+        assert self._shares is not None
         follower = self._get_follower(run_id)
-        load_inputs = functools.partial(self._load_slice, self._slice_indexes[run_id])
+        load_inputs = functools.partial(
+            self._inputs.load_slice, self._shares, self._slice_indexes[run_id], run_id % self._size
+        )
         follower.start(self._tables[run_id // self._size], load_inputs)
         self._schedule_follower(run_id, follower)
 
@@ -321,37 +364,54 @@ class _Runner:
             self._report(is_urgent=not self._missing_slices)
 
 
-def run_slices(program: SliceProgram, outputs: Sequence[Sharing]) -> list[Sharing]:
-    """Complete `program`, and return its `outputs` as sharings[slice, ...] of the batch. The caller must check them.
-
-    If every output is the result of a `reshare`, a worker that has missed a run needs only those steps.
-    """
+def _add_slices(
+    program: SliceProgram,
+    results: Sequence[Sharing],
+    collect: Callable[[_Runner, Sequence[Array]], Awaitable[list[Array | None]]],
+) -> None:
     if not program.exchanges:
         raise ValueError("a slice needs at least one exchange")
-    program.outputs = {str(index): output for index, output in enumerate(outputs)}
     batch, inputs = program.batch, _Inputs(program)
     early_runners: list[_Runner] = []
 
     async def deal_first_epoch(session: Session, step: Step) -> list[Array | None]:
-        early_runners.append(runner := _Runner(program, session, step))
+        early_runners.append(runner := _Runner(program, inputs, session, step))
         await runner.deal_first_epoch()
         return []
 
     async def run(session: Session, step: Step, *arrays: Array) -> list[Array | None]:
-        runner = early_runners.pop() if early_runners else _Runner(program, session, step)
+        runner = early_runners.pop() if early_runners else _Runner(program, inputs, session, step)
         try:
-            return await runner.run(
-                functools.partial(inputs.load_slice, dict(zip(inputs.sources, arrays, strict=True)))
-            )
+            return await collect(runner, arrays)
         finally:
             runner.close()
 
     batch.stage = PAD_STAGE
     batch.early_operations.append(Operation(PAD_STAGE, "effect", deal_first_epoch, (), ()))
     batch.add_operation(inputs.record_checksums, inputs.factor_sources, [], kind="gates")
-    results = [each.derive(program=batch, shape=(program.slice_count, *each.shape)) for each in outputs]
     memory_bytes = estimate_fixed_bytes(program, [*inputs.sources, *results])
     hop_count = 2 * (1 + len(program.exchanges))
     batch.add_operation(run, inputs.sources, results, list_hops(program), "effect", hop_count, memory_bytes)
     batch.slice_memory = estimate_slice_memory(program)
-    return list(results)
+
+
+def run_slices(program: SliceProgram, outputs: Sequence[Sharing]) -> list[Sharing]:
+    """Complete `program`, and return its `outputs` as sharings[slice, ...] of the batch. The caller must check them.
+
+    If every output is the result of a `reshare`, a worker that has missed a run needs only those steps.
+    """
+    program.outputs = {str(index): output for index, output in enumerate(outputs)}
+    results = [each.derive(program=program.batch, shape=(program.slice_count, *each.shape)) for each in outputs]
+    _add_slices(program, results, _Runner.run)
+    return results
+
+
+def run_own_slices(program: SliceProgram, shape: Shape) -> tuple[Sharing, Sharing]:
+    """Complete `program`, and return the bytes of `shape` that each worker retains as a leader, and their checksum.
+
+    They are no shares, and a worker whose run has not finished holds neither.
+    """
+    values = Sharing(program.batch, BINARY_FIELD, 0, shape)
+    results = values, values.derive(shape=(1, DIGEST_BYTES))
+    _add_slices(program, results, _Runner.collect_retained_values)
+    return results

@@ -1,0 +1,181 @@
+"""Leader masks: comparison masks that serve one leader, and take a third of the space of shared ones.
+
+A leader's mask has uniform sharings `a` and `b` in F_p and the bits of a uniform word `w` (leader_pads.py), and two
+*corrections* that only this leader has: `1 / root` for `root = sqrt(a * a)`, and an offset. With the secret flip
+`f = a / root`, which is 1 or -1,
+
+    a * b + offset = w * unit + (2**60 if f = -1) + an error in [0, 2 * unit).
+
+To compare, the group opens `m = (right - left) + a * b`, and the leader deals the word of `m + offset`. That word less
+`w` has the difference, its sign, and in the top bit `s = sign * f`, which the group opens. The leader deals
+`s * m / root` and `s * root`, and
+
+    abs(right - left) = (s * m / root) * a - (s * root) * b.
+
+A preparation computes the offset through a value `v = B z` with known bits: it opens `v - a * b` less the flip's term,
+and the word of `v` less `w`. For given values, `(a, b, v, w)` and the five opened values determine each other, so those
+are uniform. Only T leaders' masks are independent, so no correction or opened value may reach another worker (leak),
+and a worker leads one run with a mask (leak).
+"""
+
+import functools
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+
+from coded_kmeans.circuits.comparators import build_difference_circuit
+from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
+from coded_kmeans.coding.rmfe import ONES, extract_lanes
+from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.field import Array
+from coded_kmeans.fields.prime import PRIME_BITS, PRIME_FIELD
+from coded_kmeans.mpc.conversion.owners import Direction
+from coded_kmeans.mpc.conversion.to_binary import create_binary_direction
+from coded_kmeans.mpc.masks.comparisons import (
+    compute_sign,
+    create_sign_direction,
+    extract_signs,
+    invert_square_roots,
+    sample_words,
+    select_minima,
+)
+from coded_kmeans.mpc.masks.format import WORD_BYTES, MaskFormat
+from coded_kmeans.mpc.masks.leader_pads import LeaderPads
+from coded_kmeans.mpc.masks.packing import PAIR_FACTOR, PAIR_TABLES
+from coded_kmeans.mpc.runtime.program import Sharing, pad_rows
+from coded_kmeans.mpc.slices.primitives import (
+    evaluate_circuit,
+    get_slice_program,
+    load_retained_values,
+    open_and_retain,
+    plan_retention,
+)
+from coded_kmeans.mpc.slices.program import SliceProgram
+
+INVERSE_OF_ONES = int(BINARY_FIELD.invert(ONES))
+"""An opening multiplies embedded bits by ONES, which a product of embedded bits needs no more."""
+
+
+def _count_dropped_bits(offset_bytes: int) -> int:
+    return max(PRIME_BITS - 8 * offset_bytes, 0)
+
+
+def _encode_corrections(inverse_roots: Array, offsets: Array, offset_bytes: int) -> Array:
+    """Return bytes[unit, :] of two arrays[slot, unit * lane]. An offset loses its lowest bits."""
+    roots, offsets = (
+        each.reshape(len(each), -1, LANE_COUNT).swapaxes(0, 1).copy()[..., None].view(np.uint8)
+        for each in (inverse_roots, offsets >> _count_dropped_bits(offset_bytes))
+    )
+    return np.concatenate([roots, offsets[..., :offset_bytes]], axis=-1).reshape(len(roots), -1)
+
+
+def _decode_corrections(corrections: Array, slot_count: int) -> tuple[Array, Array]:
+    """Invert `_encode_corrections`."""
+    data = corrections.reshape(len(corrections), slot_count, LANE_COUNT, -1).swapaxes(0, 1)
+    words = np.zeros((*data.shape[:-1], 2 * WORD_BYTES), np.uint8)
+    words[..., : data.shape[-1]] = data
+    inverse_roots, offsets = np.moveaxis(words.view(np.uint64).reshape(slot_count, -1, 2), -1, 0)
+    return inverse_roots, offsets << _count_dropped_bits(data.shape[-1] - WORD_BYTES)
+
+
+def _combine_word(word_bits: int, offset_bytes: int, paired_bits: Array, retained: Array) -> Array:
+    """Return the corrections. `retained` has the inverse roots and the opened differences in F_p."""
+    inverse_roots, differences = retained
+    pairs = paired_bits.reshape(len(paired_bits), -1, -(-word_bits // 2))
+    words = np.zeros((*pairs.shape[:2], LANE_COUNT), np.uint64)
+    for parity, table in enumerate(PAIR_TABLES):
+        bits = extract_lanes(BINARY_FIELD.apply_linear_map(table, pairs))
+        for index in range(parity, word_bits, 2):
+            words |= bits[:, :, index // 2].astype(np.uint64) << index
+    unit = 1 << PRIME_BITS - word_bits
+    scaled_words = words.reshape(differences.shape) * np.uint64(unit)
+    offsets = PRIME_FIELD.subtract(PRIME_FIELD.add(differences, unit // 2), scaled_words)
+    return _encode_corrections(inverse_roots, offsets, offset_bytes)
+
+
+def compute_corrections(program: SliceProgram, mask_format: MaskFormat, pads: LeaderPads) -> None:
+    """Make each slice's leader retain the corrections[unit, :] of its own `pads`."""
+    group, word_bits, unit_count = program.group, mask_format.stored_bit_count, mask_format.count_units(program.group)
+    values, value_word = sample_words(program, mask_format, word_bits, group.product_degree)
+    factors, word = (program.load_rows(each)[0] for each in (pads.factors, pads.word))
+
+    program.stage = "corrections"
+    root_direction = Direction(group.product_degree, PRIME_FIELD, LANE_COUNT, 1, None, lambda roots: roots)
+    squares = (factors[0] * factors[0]).reshape(-1, LANE_COUNT)
+    retained = plan_retention(program, unit_count, LANE_COUNT * WORD_BYTES)
+    inverse_roots, retained = open_and_retain(squares, retained, invert_square_roots, root_direction)
+    half_flip = 1 << PRIME_BITS - 2
+    masked = program.load_rows(values) - half_flip - factors[0] * (factors[1] - inverse_roots * half_flip)
+    # `values` are uniform polynomials of the product degree, and hide the whole product (leak).
+    _, retained = open_and_retain(
+        masked.reshape(-1, LANE_COUNT), retained, lambda slots, roots: np.stack([roots, slots]), has_pads=False
+    )
+    bits = evaluate_circuit(build_difference_circuit(word_bits), value_word, word)
+    pairs = pad_rows(bits.reshape(-1), 2 * unit_count).reshape(-1, 2, unit_count)
+    # At degree D, the slots and T shares determine a polynomial, so it needs no pad.
+    paired_bits = (pairs[:, 0] + pairs[:, 1] * PAIR_FACTOR).swap_axes(0, 1)
+    combine = functools.partial(_combine_word, word_bits, mask_format.count_offset_bytes(group))
+    open_and_retain(paired_bits, retained, combine, has_pads=False)
+
+
+def _combine_difference(masked: Array, corrections: Array) -> Array:
+    """Return values[:, slot, unit * lane]: `m + offset`, `m` and the inverse root."""
+    inverse_roots, offsets = _decode_corrections(corrections, len(masked))
+    return np.stack([PRIME_FIELD.add(masked, offsets), masked, inverse_roots])
+
+
+def _create_word_direction(group: GroupParameters, word_bits: int) -> Direction:
+    """Return the direction that deals all but the top bit of a word. The leader adds that one itself."""
+    direction = create_binary_direction(group, word_bits - 1)
+    return replace(direction, translate=lambda retained: direction.translate(retained[0, :, None] << 1))
+
+
+def _combine_sign(embedded_bits: Array, retained: Array) -> Array:
+    """Return secrets[slot, row, unit * lane], whose rows are `s * m / root` and `s * root`."""
+    corrected, masked, inverse_roots = retained
+    signs = extract_signs(embedded_bits, corrected >> PRIME_BITS - 1)
+    signed_roots = PRIME_FIELD.multiply(signs, inverse_roots)
+    return np.stack([PRIME_FIELD.multiply(signed_roots, masked), PRIME_FIELD.invert(signed_roots)], axis=1)
+
+
+class LeaderMasks(NamedTuple):
+    """The masks of a run's leader, from `first_unit` on."""
+
+    pads: LeaderPads
+    corrections: Sharing
+    """In the batch: each worker's own bytes[unit, :]. They are no shares."""
+    first_unit: int = 0
+
+    @property
+    def unit_count(self) -> int:
+        return self.pads.word.shape[1]
+
+    def select_units(self, start: int, stop: int) -> "LeaderMasks":
+        columns = slice(start * LANE_COUNT, stop * LANE_COUNT)
+        factors, word, product_pads = self.pads
+        pads = LeaderPads(factors[:, columns], word[:, start:stop], product_pads[:, columns])
+        return LeaderMasks(pads, self.corrections, self.first_unit + start)
+
+    def compare_values(self, left: Sharing, right: Sharing, needs_minima: bool) -> tuple[Sharing, Sharing | None]:
+        """As `ComparisonMasks.compare_values`."""
+        program, (factors, word, product_pads) = get_slice_program(left), self.pads
+        sign_direction = create_sign_direction(program.group)
+        program.stage = "open to binary"
+        masked = (right - left + factors[0] * factors[1] + product_pads[0]).reshape(-1, LANE_COUNT)
+        hops = plan_retention(program, self.unit_count, sign_direction.target_unit_size * WORD_BYTES)
+        corrections = load_retained_values(program, hops, self.corrections, self.first_unit)
+        word_direction = _create_word_direction(program.group, len(word))
+        masked_word, retained = open_and_retain(
+            masked, corrections, _combine_difference, word_direction, has_pads=False, retains=needs_minima
+        )
+        program.stage = "argmin"
+        is_right_lower = compute_sign(masked_word, word[:-1])
+        if not needs_minima:
+            return is_right_lower, None
+        program.stage = "minima"
+        # The borrow into the top bit is the majority of the lower one and of the subtraction's last two inputs.
+        borrow = (masked_word[-1:] + word[-2:-1] + ONES) * (is_right_lower + masked_word[-1:]) * INVERSE_OF_ONES
+        top_bit = (borrow + word[-2:-1] + word[-1:]).reshape(-1, 1)
+        dealt, _ = open_and_retain(top_bit, retained, _combine_sign, sign_direction, retains=False)
+        return is_right_lower, select_minima(left, right, dealt, factors)

@@ -1,0 +1,70 @@
+"""The agreements of slices with leader masks, in which each worker leads at most once (mpc/masks/leader_masks.py)."""
+
+from collections.abc import Sequence
+
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
+from coded_kmeans.mpc.runtime.messages import Decision, build_mask, iterate_mask
+from coded_kmeans.mpc.slices.agreement import SliceAgreement, SliceReport, _has_capacity, _Run
+from coded_kmeans.mpc.slices.messages import RunSchedule, RunSelection
+
+MAXIMUM_STALL_FRACTION = 0.75
+"""Of the attempt's stall timeout. A preparation then ends without the runs that are still unfinished."""
+
+
+class SingleEpochReport(SliceReport, frozen=True):
+    def create_agreement(self, group: GroupParameters, dealers: Sequence[int], load: LeaderLoad) -> SliceAgreement:
+        return SingleEpochAgreement(group, self, load)
+
+
+class OwnSliceReport(SliceReport, frozen=True):
+    def create_agreement(self, group: GroupParameters, dealers: Sequence[int], load: LeaderLoad) -> SliceAgreement:
+        return OwnSliceAgreement(group, self, load)
+
+
+class SingleEpochAgreement(SliceAgreement):
+    """Of a batch that uses leader masks. Once all workers have led, an overdue slice waits for its earlier runs."""
+
+    def _open_epoch(self, waiting: list[int], leaders: int, running: int) -> dict[int, tuple[int, ...]]:
+        return {} if self._free_leaders else super()._open_epoch([], leaders, running)
+
+
+class OwnSliceAgreement(SingleEpochAgreement):
+    """Of a preparation: worker `i` leads slice `i`, whose only result is what that worker retains.
+
+    Nobody can take over a run. The agreement waits for every worker that may still finish, and needs a quorum of runs.
+    """
+
+    def decide(self, now: float, responsive: int) -> Decision | None:
+        load = self._load
+        self._update_runs(now, responsive)
+        finished = build_mask(run.leader for run in self._runs.values() if run.is_finished)
+        awaited = load.live & build_mask(range(self._group.size)) & ~finished
+        if finished.bit_count() >= self._group.quorum and (
+            not awaited or getattr(load, "stall_fraction", 0) > MAXIMUM_STALL_FRACTION
+        ):
+            load.clear()
+            return RunSelection(self._step, tuple(iterate_mask(finished)))
+        self._publish_runs(now)
+        agreed_epochs = self._agree_on_epoch(responsive)
+        started_runs = self._start_own_runs(now, awaited & responsive) if self._free_leaders else {}
+        opened_epochs = self._open_epoch([], responsive, responsive & load.timely)
+        if opened_epochs or agreed_epochs or started_runs:
+            return RunSchedule(self._step, opened_epochs, agreed_epochs, started_runs, ())
+        return None
+
+    def _start_own_runs(self, now: float, workers: int) -> dict[int, int]:
+        load, started = self._load, {}
+        weights, unstarted = load.pool.add_run_weights(load.lane), workers & self._free_leaders[0]
+        load.awaited_leaders = 0
+        for leader in iterate_mask(unstarted & self._input_holders):
+            if _has_capacity(weights[leader]):
+                self._free_leaders[0] ^= 1 << leader
+                self._runs[leader] = _Run(leader, leader, [(now, 0)])
+                self._slices[leader].append(self._runs[leader])
+                load.run_weights[leader] += 1
+                started[leader] = leader
+            else:
+                load.awaited_leaders |= 1 << leader
+        load.unstarted_fraction = (unstarted.bit_count() - len(started)) / self._group.size
+        return started

@@ -1,0 +1,217 @@
+"""Rank tests of leader masks, in two parts that compose.
+
+The stored epoch is linear, so the first part proves that a coalition's leaders have uniform, independent pads. The
+second fixes what a leader opens in a preparation and in a later batch, as comparison_support.py describes.
+"""
+
+import functools
+
+import numpy as np
+import pytest
+
+from coded_kmeans.circuits.comparators import list_pair_counts
+from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
+from coded_kmeans.coding.rmfe import EMBED
+from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.prime import PRIME, PRIME_BITS, PRIME_FIELD
+from coded_kmeans.mpc.masks import leader_masks, leader_pads, leader_storage
+from coded_kmeans.mpc.masks.format import MaskFormat
+from coded_kmeans.mpc.masks.leader_masks import LeaderMasks
+from coded_kmeans.mpc.primitives.sources import sample_polynomials
+from coded_kmeans.mpc.runtime.program import Program
+from coded_kmeans.mpc.slices.follower import Follower
+from coded_kmeans.mpc.slices.leader_runs import OwnSliceReport, SingleEpochReport
+from coded_kmeans.mpc.slices.primitives import open_and_retain, plan_retention
+from coded_kmeans.mpc.slices.program import SliceProgram
+from coded_kmeans.mpc.slices.runner import run_slices
+from tests.masks.support import bind_preparation, collect_objects, prepare_objects
+from tests.masks.test_comparisons import bind_tournament, check_tournament
+from tests.privacy.comparison_support import embed_top_bits, omit_binary_checks, sample_constants, share_slots
+from tests.privacy.slice_support import Script, is_reply, list_runs, patch_agreement, reshare_product
+from tests.support.audit import RankTest
+from tests.support.protocol import Input, Network, add_input, bind_function
+from tests.support.sharing import extract_bits, open_shares
+
+GROUP, PAIR_GROUP = GroupParameters(3, 1, 0), GroupParameters(5, 2, 0)
+"""In PAIR_GROUP, workers 0 and 1 form the first set of anchors, and 2 and 3 the second. Worker 4 uses the second."""
+EPOCH_FORMAT, FORMAT = (MaskFormat(1, width, hides_comparisons=True, serves_one_leader=True) for width in (1, 2))
+VALUE_COUNT, WORD_BITS = 3, FORMAT.stored_bit_count
+TABLE_NAMES = leader_pads.LeaderPads._fields
+
+
+def create_secrets(group, coalition, name, shape, variant):
+    """Return an Input[slice, unit, :] of what the pads of `name` hide. Those of products hide all but the slots."""
+    secrets = np.random.default_rng([2, variant]).integers(16, size=(group.slot_count, *shape))
+    if name == "word":
+        return Input(share_slots(group, coalition, EMBED[secrets], variant), group.degree)
+    degree = group.degree if name == "factors" else group.product_degree
+    return Input(share_slots(group, coalition, secrets.astype(object) * (name == "factors"), variant, degree), degree)
+
+
+def measure_epoch_leak(name, coalition, leaders, published_leader=None):
+    """Each of `leaders` sees the whole polynomials of a slice's secrets plus its own pads of the table `name`.
+
+    The replies to `published_leader` are part of the view.
+    """
+    group, field = PAIR_GROUP, BINARY_FIELD if name == "word" else PRIME_FIELD
+
+    def open_pads(secrets):
+        pads = leader_pads.combine_tables(leader_pads.deal_tables(secrets.program, EPOCH_FORMAT), EPOCH_FORMAT)
+        program = SliceProgram(secrets.program, len(secrets), schedule="single epoch")
+        own_pads = program.load_leader_row(getattr(pads, name)).reshape(1, -1)
+        masked = program.load_rows(secrets)[0] + own_pads[:, : secrets.shape[-1]]
+        open_and_retain(masked, plan_retention(program, 1, 1), lambda slots: slots, has_pads=False)
+        return run_slices(program, [reshare_product(masked[:, :1] * 0)])
+
+    def run_scenario(recorder, variant):
+        secrets = create_secrets(group, coalition, name, (len(leaders), 1, 2), variant)
+        recorder.run_attempt(network := Network(group), bind_function(open_pads, secrets))
+        for message in network.messages:
+            if is_reply(message) and message.receiver == published_leader:
+                recorder.record_publication(message.payload, group.size)
+
+    with patch_agreement(Script(list_runs(*leaders), coalition), SingleEpochReport), omit_binary_checks(field):
+        return RankTest(run_scenario, (*coalition, group.size)).measure_field_leak(field)
+
+
+@pytest.mark.parametrize("name", TABLE_NAMES)
+def test_pads_of_t_leaders_hide_their_openings_beside_a_leader_with_dependent_pads(name):
+    assert measure_epoch_leak(name, (0, 4), (0, 4, 1)) == 0
+
+
+@pytest.mark.parametrize("name", ["factors", "word"])
+def test_anchor_and_leader_learn_only_if_the_anchor_leads_with_its_own_set(monkeypatch, name):
+    def skip_first_set(code, dealers):
+        weights, skipped_sets = compute_pad_weights(code, dealers)
+        weights[2, 1], skipped_sets[2] = (1, 0), 0
+        return weights, skipped_sets
+
+    assert measure_epoch_leak(name, (2, 4), (2, 4)) == 0
+    compute_pad_weights = leader_pads.compute_pad_weights
+    monkeypatch.setattr(leader_pads, "compute_pad_weights", skip_first_set)
+    assert measure_epoch_leak(name, (2, 4), (2, 4)) > 0
+
+
+def test_openings_of_a_further_leader_leak():
+    """So its corrections can be neither repaired nor handed to the leader that takes over its slice."""
+    assert measure_epoch_leak("factors", (0, 4), (0, 4, 1), published_leader=1) > 0
+
+
+def derive_slots(values):
+    """Return factors[slot, :], word[slot, :] and `v`[slot, :], with which values[slot, value, lane] open constants."""
+    rounds = []
+    for index, pair_count in enumerate(list_pair_counts(values.shape[1])):
+        left, right = (values[:, side : 2 * pair_count : 2].reshape(len(values), -1) for side in range(2))
+        base, masked, opened_sign, difference, word_difference = sample_constants(index, 5, *left.shape)
+        is_flipped = ((right < left) ^ (opened_sign % 2 == 1)).astype(object)
+        a, product = (1 - 2 * is_flipped) * base**2 % PRIME, masked - (right - left) * FORMAT.scale
+        code_output = (difference + product + (is_flipped << PRIME_BITS - 1)) % PRIME
+        word = (code_output >> PRIME_BITS - WORD_BITS) - word_difference << PRIME_BITS - WORD_BITS
+        inverses = PRIME_FIELD.invert(a.astype(np.uint64)).astype(object)
+        rounds.append((a, product * inverses, word % 2**PRIME_BITS, code_output))
+        values = np.hstack([np.minimum(left, right).reshape(len(values), pair_count, -1), values[:, 2 * pair_count :]])
+    a, b, word, code_output = map(np.hstack, zip(*rounds, strict=True))
+    return np.hstack([a, b]), embed_top_bits(word, WORD_BITS).reshape(len(word), -1), code_output
+
+
+def create_tables(slots, part, variant):
+    """Return tables[worker, 1, anchor, :] that give leader 0 `slots`. Its own table is the same in all variants."""
+    rows = np.resize(slots, (1, 2 * part.element_count)).reshape(1, 1, 2, -1)
+    own_row = EMBED[np.ones_like(rows[:, :, :1])] if part.has_secrets else rows[:, :, :1] * 0 + 1
+    shares = share_slots(GROUP, (0,), own_row, 0), share_slots(GROUP, (0,), rows, variant)
+    return np.concatenate(shares, axis=2)
+
+
+@pytest.fixture
+def measure_mask_leak(monkeypatch):
+    """Worker 0 leads a run of a preparation, stores its object, and then leads a tournament with it.
+
+    With T = 1, a second leader has half of worker 0's pads, and worker 0 has dealt the others.
+    """
+    monkeypatch.setattr(MaskFormat, "validate", lambda *_: None)
+    deal_tables, parts = leader_storage.deal_tables, FORMAT.list_table_parts(GROUP)
+    slot_factors = (np.arange(GROUP.size, dtype=object)[:, None] - GROUP.size) % PRIME
+
+    def patch_sources(values, variant, code_degree):
+        *table_slots, code_output = derive_slots(values)
+
+        def deal_derived_tables(batch, mask_format):
+            factors, word = map(functools.partial(create_tables, variant=variant), table_slots, parts)
+            return deal_tables(batch, mask_format)._replace(
+                factors=add_input(batch, factors), word=add_input(batch, word)
+            )
+
+        def sample_derived_words(program, *_):
+            batch, slots = program.batch, np.repeat(code_output[:, None], GROUP.size, axis=1)
+            outputs = add_input(batch, share_slots(GROUP, (0,), slots, variant))
+            if code_degree > GROUP.degree:
+                quotients = sample_polynomials(batch, PRIME_FIELD, *outputs.shape)
+                outputs += quotients * add_input(batch, slot_factors.astype(np.uint64))
+            word = share_slots(GROUP, (0,), embed_top_bits(code_output, WORD_BITS), variant)
+            return outputs, program.load_whole(add_input(batch, word))
+
+        monkeypatch.setattr(leader_storage, "deal_tables", deal_derived_tables)
+        monkeypatch.setattr(leader_masks, "sample_words", sample_derived_words)
+
+    def measure(field, leaders=(0,), code_degree=GROUP.product_degree, is_exact=True):
+        def run_scenario(recorder, variant):
+            shape = 1, VALUE_COUNT, LANE_COUNT
+            values = np.random.default_rng([2, variant]).integers(2, size=shape).astype(object)
+            patch_sources(values, variant, code_degree)
+            objects = collect_objects(recorder.run_attempt(Network(GROUP), bind_preparation(FORMAT, 1)))
+            (network := Network(GROUP)).objects = objects
+            shares = share_slots(GROUP, (0,), np.tile(values, len(leaders)), variant, GROUP.product_degree)
+            build_program = bind_tournament(Input(shares, GROUP.product_degree), FORMAT, objects, len(leaders), 1)
+            outputs = {key: each["0"] for key, each in recorder.run_attempt(network, build_program).items()}
+            bits = extract_bits(open_shares(BINARY_FIELD, GROUP, outputs))
+            assert not is_exact or (bits[:, 0, 0] + 2 * bits[:, 1, 0] == values.argmin(axis=1)).all()
+
+        with (
+            patch_agreement(Script(list_runs(*range(GROUP.size)), (0,)), OwnSliceReport),
+            patch_agreement(Script(list_runs(*leaders), (0,)), SingleEpochReport),
+            omit_binary_checks(field),
+        ):
+            return RankTest(run_scenario, (0,)).measure_field_leak(field)
+
+    return measure
+
+
+@pytest.mark.parametrize(("field", "leaders"), [(PRIME_FIELD, (0, 1)), (BINARY_FIELD, (0,))], ids=["prime", "binary"])
+def test_preparation_and_tournament_reveal_nothing_to_their_leader(measure_mask_leak, field, leaders):
+    assert measure_mask_leak(field, leaders) == 0
+
+
+def test_preparation_leaks_with_a_code_output_of_the_stored_degree(measure_mask_leak):
+    assert measure_mask_leak(PRIME_FIELD, code_degree=GROUP.degree) > 0
+
+
+def test_masked_difference_leaks_without_its_stored_pad(monkeypatch, measure_mask_leak):
+    def compare_without_pad(masks, *arguments, **options):
+        pads = masks.pads._replace(product_pads=masks.pads.product_pads * 0)
+        return compare_values(masks._replace(pads=pads), *arguments, **options)
+
+    compare_values = LeaderMasks.compare_values
+    monkeypatch.setattr(LeaderMasks, "compare_values", compare_without_pad)
+    assert measure_mask_leak(PRIME_FIELD) > 0
+
+
+def test_top_bit_leaks_without_the_pad_of_its_product(monkeypatch, measure_mask_leak):
+    def omit_pads(follower, exchange, shares):
+        if exchange.stage == "minima":
+            return BINARY_FIELD.multiply(shares, int(EMBED[15]))
+        return add_pads(follower, exchange, shares)
+
+    add_pads = Follower._add_pads
+    monkeypatch.setattr(Follower, "_add_pads", omit_pads)
+    assert measure_mask_leak(BINARY_FIELD) > 0
+
+
+def test_workers_refuse_a_second_run_with_one_mask():
+    group = GroupParameters(4, 1, 0, 1)
+    with patch_agreement(Script(((0, 0, 0), (0, 1, 0))), OwnSliceReport), pytest.raises(RuntimeError, match="reuse"):
+        prepare_objects(group, FORMAT, 1)
+    objects = prepare_objects(group, FORMAT, 1)
+    with patch_agreement(Script(list_runs(0, 0)), SingleEpochReport), pytest.raises(RuntimeError, match="reuse"):
+        check_tournament(Network(group), FORMAT, objects, 2)
+    with pytest.raises(ValueError, match="may lead several runs"):
+        leader_storage.load_leader_masks(SliceProgram(Program(group), 1), FORMAT, list(objects), 1, False)
