@@ -16,6 +16,7 @@ Each file records one design decision: the problem, the options with their figur
 - [conversion-code.md](conversion-code.md): A code with fewer additions for the conversion to binary
 - [rotation-code.md](rotation-code.md): A conversion code whose coefficients are rotations
 - [narrow-scores.md](narrow-scores.md): Taking the scores' width from each feature's bounds
+- [speculation.md](speculation.md): Running the first pass before the cutoff, and why a warm start cannot
 - [stored-masks.md](stored-masks.md): Running the conversions' adders before the cutoff
 - [mask-availability.md](mask-availability.md): Keeping masks through a site's outage, and preparing them by default
 - [slices.md](slices.md): Passes as independent slices: design, measurements and what failed

@@ -106,11 +106,6 @@ per comparison that no other worker may ever have: `sqrt(a * a)`, and the differ
 Predicted, with label masks: 90 GB with corrections for the 120 planned leaders, and 103 GB for all 150. A correction needs only its top 6 bytes, which gives 96 GB.
 Spare masks also raise the preparation's traffic by up to a quarter.
 
-### A first pass before the cutoff
-
-With known initial centers, a batch of whole acknowledged segments of one upload can run early, since labels and totals are per batch. A withdrawal deletes
-its batches. The seal adopts those whose segments are all in the manifest. That saves one of 21 passes. It is not designed further.
-
 ## Next steps, in order
 
 1. Apply the patch, and run all tests. Then time the prices 0, 2**11 and 2**15 against the binary tournament with capped uplinks, 30 ms, pauses and a lost site. Count the wire.
@@ -119,4 +114,4 @@ its batches. The seal adopts those whose segments are all in the manifest. That 
 4. Save the last 3% on the wire: the two options above; stored one-hot masks for the label's digits, about 210 B by formula; seeds for remote followers first.
 5. Choose the tournament from the inventory's uplinks and the mask budget, delete the switch, and give `plan` the same choice.
 6. Shorten the patch's tests before they enter CI. Its rank tests take about 11 minutes of one core.
-7. The narrower scores, the early first pass, and then the deletion of whatever no longer wins: probably value masks and their compact form, except for E = 0.
+7. Delete whatever no longer wins: probably value masks and their compact form, except for E = 0.

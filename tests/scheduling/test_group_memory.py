@@ -128,13 +128,16 @@ def test_retries_without_masks_wait_for_memory_and_starve_no_validation(monkeypa
         context.registry.links, context.registry.location_masks = {}, {"input": 2**150 - 1}
         context.suspects.excluded_workers = set()
         context.count_lanes.return_value = 0
+        context.view.coordinators = {}
         driver = GroupDriver(context, 0, {"lease": 1})
         driver._tasks, driver._faults.handle_failure = asyncio.get_running_loop(), count_failure
         driver._masks.add_masks = lambda *_: (tasks["masks"], set())
         driver._merger.merge_validations = lambda ready, _: ready
         for kind, task in (("assign", tasks["direct"]), ("validate", tasks["validate"])):
             ready_tasks = [ReadyTask(TaskKey(kind, 0, kind, index), 0, cluster.group, task) for index in range(20)]
-            context.view.jobs[kind] = mock.Mock(ready_tasks=ready_tasks, early_batches=[], **{"job.warm_start": None})
+            context.view.jobs[kind] = mock.Mock(
+                ready_tasks=ready_tasks, early_batches=[], speculative_tasks=[], **{"job.warm_start": None}
+            )
             for _ in range(300):
                 await driver._schedule_tasks()
                 await asyncio.sleep(0.25)

@@ -22,6 +22,7 @@ def create_job(kind, input_name):
     return mock.Mock(
         **{"job.warm_start": None},
         early_batches=[],
+        speculative_tasks=[],
         ready_tasks=[ReadyTask(TaskKey(input_name, 0, kind, index), 0, GROUP, task) for index in range(TASK_COUNT)],
     )
 
@@ -38,7 +39,7 @@ def test_each_kind_gets_slots_and_a_validation_without_its_inputs_gets_none(monk
         context.registry.links = dict.fromkeys(range(GROUP.size), mock.Mock(**{"heartbeat.write_error": None}))
         context.registry.location_masks = {"rows": 0b111111, "staged": 0b11111, "missing": 0b1111}
         context.cluster.batch_budget_bytes = context.cluster.worker_memory_budget_bytes = 2**30
-        context.count_lanes.return_value = 0
+        context.count_lanes.return_value, context.view.coordinators = 0, {}
         driver = GroupDriver(context, 0, {"lease": 1})
         driver._tasks = asyncio.get_running_loop()
         for name in arrival_order:

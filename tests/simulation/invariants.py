@@ -11,6 +11,7 @@ from coded_kmeans.coordinator.state.catalog import (
     TaskResult,
     format_data_prefix,
 )
+from coded_kmeans.coordinator.state.speculation import list_speculative_batches
 from coded_kmeans.coordinator.state.uploads.staging import Staging
 
 SHARE_KINDS = ("rows", "centers", "release", "counts", "fallback", "labels", "totals")
@@ -85,7 +86,7 @@ class StorageMonitor:
             job_id = key.split("/")[1]
             if value is None and ("/validation/" in key or "/copy/" in key or self._is_earlier_result(key)):
                 continue
-            if value is None and self._has_lost_quorum(key):
+            if value is None and (self._has_lost_quorum(key) or self._is_unused_speculation(job_id, key)):
                 continue
             if value is None:
                 is_released = TOMBSTONE_PREFIX + job_id in entries or self._is_withdrawal(job_id, key, writes)
@@ -143,6 +144,14 @@ class StorageMonitor:
             for name, writers in self._result_writers.get(key, {}).items()
             if name not in committed and not (has_update and "/totals-" in name)
         )
+
+    def _is_unused_speculation(self, job_id, key):
+        """Return whether `key` is the result of a speculative batch that was withdrawn, or that the seal omits."""
+        cluster = self._cluster
+        if "/speculate/" not in key or not (job := cluster.read_record(JOB_PREFIX + job_id, JobRecord)):
+            return False
+        batches = list_speculative_batches(cluster.config, job, read_manifests(cluster, job_id))
+        return key not in {each.format_key() for each in batches}
 
     def _is_earlier_result(self, key):
         entry = self._cluster.database.entries.get(key)

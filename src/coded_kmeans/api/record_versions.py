@@ -61,7 +61,7 @@ def compute_record_digest(record: JobRecord | Seal | Commit) -> str:
     match record:
         case JobRecord():
             # Uploads, the seal and commits have their own records, and do not increase `state_version`.
-            job = replace(record, row_count=0, upload_count=0, batch_sizes=(), sealed_at=None, committed_iteration=0)
+            job = replace(record.remove_seal(), row_count=0, upload_count=0)
             return compute_digest(replace(job, state="open") if job.state == "running" else job)
         case Seal(job, manifests):
             job = replace(job, warm_start=job.warm_start and replace(job.warm_start, copy_id=None))

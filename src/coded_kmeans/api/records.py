@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import islice
-from typing import Literal, TypeVar
+from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
 import xxhash
@@ -92,6 +92,14 @@ class WarmStart(msgspec.Struct, frozen=True, kw_only=True):
         return self.centers, self.release, self.counts, self.fallback
 
 
+class SegmentRange(NamedTuple):
+    """Indexes into the segments of one group, in the order of the job's manifests."""
+
+    group_index: int
+    start: int
+    end: int
+
+
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     job_id: str
     parameters: JobParameters
@@ -136,6 +144,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Whether every validated share of the job has one. Those of a job of release 0.3.0 or earlier may lack it."""
     is_end_estimated: bool = False
     """`ended_at` is the time of a recovery, because an earlier release's last commit lacks it."""
+    speculative_ranges: tuple[SegmentRange, ...] = ()
+    """The batches of the first pass that had finished at the seal. That pass omits their segments from the others."""
 
     @property
     def start(self) -> StartKind:
@@ -161,6 +171,12 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def add_withdrawal(self, withdrawal: Withdrawal) -> "JobRecord":
         withdrawals = (*self.withdrawals, withdrawal)
         return msgspec.structs.replace(self, withdrawals=withdrawals, state_version=self.state_version + 1)
+
+    def remove_seal(self) -> "JobRecord":
+        """Return the record without what the seal and the commits have added, apart from `state`."""
+        return msgspec.structs.replace(
+            self, batch_sizes=(), speculative_ranges=(), sealed_at=None, committed_iteration=0
+        )
 
     def get_layout(self, cluster: ClusterConfig) -> ShareLayout:
         return ShareLayout(cluster.get_group(self.surplus_count), self.parameters)

@@ -20,6 +20,7 @@ from coded_kmeans.lloyd.parameters import JobParameters
 JobState: TypeAlias = Literal["open", "running", "paused", "succeeded", "failed", "cancelled"]
 TaskKind: TypeAlias = Literal[
     "assign",
+    "speculate",
     "part",
     "join",
     "gather",
@@ -88,7 +89,7 @@ class JobStatus(Message, frozen=True, kw_only=True):
     row_count: int
     uploads: tuple[UploadReceipt, ...]
     completed_row_passes: int
-    """Out of `row_count * (iteration_count + 1)`."""
+    """Out of `row_count * (iteration_count + 1)`. Before the seal, the rows whose first pass has already run."""
     cutoff: float | None
     created_at: float
     sealed_at: float | None

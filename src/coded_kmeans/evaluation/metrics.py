@@ -22,8 +22,9 @@ def measure_sealed_job(
         initial_metrics = dict.fromkeys(cluster.worker_indexes, EMPTY_METRICS)
     final_metrics = collect_metrics(client, cluster.worker_indexes & initial_metrics.keys(), timeout_seconds)
     job = client.get_status(job_id)  # After the counters, which may wait for paused workers.
-    job_id = job.job_id
-    if job.sealed_at is None or not (row_pass_count := job.completed_row_passes):
+    job_id, tasks = job.job_id, client.list_tasks(job.job_id)
+    row_pass_count = job.completed_row_passes - sum(task.row_count for task in tasks if task.kind == "speculate")
+    if job.sealed_at is None or row_pass_count <= 0:
         raise RefusedError(f"job {job_id} has not finished a batch; its state is {job.state}")
     elapsed_seconds = (job.ended_at or time.time()) - job.sealed_at
     return {
@@ -35,7 +36,7 @@ def measure_sealed_job(
         "sealed_at": job.sealed_at,
         "ended_at": job.ended_at,
         "seal_to_end_seconds": elapsed_seconds,
-        **summarize_tasks(client.list_tasks(job_id)),
+        **summarize_tasks(tasks),
         "row_pass_count": row_pass_count,
         "row_count": job.row_count,
         "iteration_count": job.parameters.iteration_count,

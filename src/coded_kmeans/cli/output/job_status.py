@@ -67,6 +67,12 @@ def _format_holder_count(status: JobStatus) -> str:
     return f"{len(holders)}, of at least {status.minimum_holder_count}"
 
 
+def _format_first_pass(status: JobStatus) -> str | None:
+    if status.sealed_at is not None or not status.completed_row_passes:
+        return None
+    return f"{status.completed_row_passes / status.row_count:.1%} of the uploaded rows"
+
+
 def _format_masks(masks: MaskStatus) -> str:
     limit = f"; at most {masks.maximum_coverage:.1%} is possible" if masks.maximum_coverage < 1 else ""
     degraded = f"; {masks.degraded_coverage:.1%} is being replaced" if masks.degraded_coverage else ""
@@ -87,6 +93,7 @@ def _list_rows(client: Client, status: JobStatus) -> list[tuple[str, object]]:
         ("excluded holders", list(status.excluded_holders) or None),
         ("missing holders", list(status.missing_holders) or None),
         ("sealed without", list(status.excused_holders) or None),
+        ("first pass", _format_first_pass(status)),
         ("mask coverage", status.masks and _format_masks(status.masks)),
         ("created", format_time(status.created_at)),
         ("cutoff", format_time(status.cutoff)),

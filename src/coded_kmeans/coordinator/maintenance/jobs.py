@@ -8,10 +8,10 @@ import logging
 from collections import Counter
 
 from coded_kmeans.api.messages import Groups
-from coded_kmeans.api.objects import parse_object_name
+from coded_kmeans.api.objects import format_object_name, parse_object_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.maintenance.losses import find_lost_objects, find_unreachable_results, record_lost_objects
-from coded_kmeans.coordinator.maintenance.totals import ObsoleteTotals
+from coded_kmeans.coordinator.maintenance.totals import ObsoleteTotals, UnrecordedTotals
 from coded_kmeans.coordinator.maintenance.validation import acknowledge_upload
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state import lifecycle
@@ -34,6 +34,7 @@ logger = logging.getLogger(__name__)
 class JobMaintenance:
     def __init__(self, context: Context, publisher: RecordPublisher) -> None:
         self._context, self._publisher, self._totals = context, publisher, ObsoleteTotals(context)
+        self._unrecorded_totals = UnrecordedTotals(context)
         self._incomplete = InventoryCache(context, list_incomplete_objects)
         self._loop = asyncio.get_running_loop()
         self._scanned_at = self._loop.time()
@@ -53,7 +54,8 @@ class JobMaintenance:
             # A long gap means that this process was paused, or that no request could succeed.
             await self._expire_stagings(staged_names, min(elapsed_seconds, 2 * SCAN_SECONDS))
             await self._handle_losses()
-            self._delete_objects("totals", await self._totals.find_names())
+            await self._discard_speculative_results()
+            self._delete_objects("totals", await self._totals.find_names() | await self._unrecorded_totals.find_names())
             self._delete_objects("abandoned", context.registry.location_masks.keys() & context.registry.abandoned_names)
 
     async def _advance_open_job(self, progress: JobProgress) -> None:
@@ -142,6 +144,16 @@ class JobMaintenance:
                 if not lost_names.isdisjoint(copy.object_names):
                     await self._delete_record(progress, format_copy_key(progress.job.job_id, copy.batch_index), copy)
 
+    async def _discard_speculative_results(self) -> None:
+        """Delete those that no pass will read, and the lost ones of an open job, whose batches then run again."""
+        context = self._context
+        for progress in list(context.view.jobs.values()):
+            results = progress.list_unusable_results(context.lost_objects) if progress.job.state == "open" else []
+            for result in [each for each in results if each.key.kind == "speculate"] + progress.discarded_results:
+                if await self._delete_record(progress, result.key.format_key(), result):
+                    name = format_object_name(progress.job.job_id, "totals", result.attempt_id)
+                    context.registry.abandoned_names.append(name)
+
     async def _delete_unusable_results(self, progress: JobProgress, lost_names: set[str]) -> None:
         context = self._context
         if results := progress.list_unusable_results(lost_names) or await find_unreachable_results(context, progress):
@@ -151,13 +163,15 @@ class JobMaintenance:
                 for result in results:
                     await self._delete_record(progress, result.key.format_key(), result)
 
-    async def _delete_record(self, progress: JobProgress, key: str, record: TaskResult | BatchCopy) -> None:
+    async def _delete_record(self, progress: JobProgress, key: str, record: TaskResult | BatchCopy) -> bool:
         """Have the task run again. Its new outputs share the same values, so the later results remain valid."""
         catalog = self._context.catalog
         current, revision = await catalog.read(key, type(record))
-        if current and _identify_outputs(current) == _identify_outputs(record):
-            # The view may be stale: the objects of a job that has succeeded are released, not lost.
-            await catalog.write({key: revision, JOB_PREFIX + progress.job.job_id: progress.revision}, {key: None})
+        if not current or _identify_outputs(current) != _identify_outputs(record):
+            return False
+        # The view may be stale: the objects of a job that has succeeded are released, not lost.
+        conditions = {key: revision, JOB_PREFIX + progress.job.job_id: progress.revision}
+        return bool(await catalog.write(conditions, {key: None}))
 
 
 def _identify_outputs(record: TaskResult | BatchCopy) -> str:

@@ -270,4 +270,4 @@ class JobMerge:
             job = replace(job, state="open", ended_at=None)
         row_count, upload_count = sum(each.row_count for each in kept), merged[-1].sequence + 1 if merged else 0
         job = replace(job, row_count=row_count, upload_count=upload_count)
-        return replace(job, batch_sizes=(), sealed_at=None, committed_iteration=0), kept
+        return job.remove_seal(), kept

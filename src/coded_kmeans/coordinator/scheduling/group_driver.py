@@ -20,6 +20,7 @@ from coded_kmeans.coordinator.scheduling.batch_divider import LOSS_COUNT, PART_F
 from coded_kmeans.coordinator.scheduling.broken_links import BrokenLinks
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.group_memory import GroupMemory
+from coded_kmeans.coordinator.scheduling.idle_work import list_jobs_before_cutoff
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.coordinator.scheduling.retry_policy import FULL_SWEEP_COUNT, GiveUp, Restore, RetryPolicy, Slack
 from coded_kmeans.coordinator.scheduling.validation_merger import ValidationMerger
@@ -92,10 +93,13 @@ class GroupDriver:
     def _has_priority_tasks(self) -> bool:
         """Return whether a task advances, other than validations that all have their slots and their memory."""
         keys = self._running.keys() - self._waiting - self._early_keys - self._context.stalls.keys()
-        queued = (task for key, task in self._ready.items() if key.kind == "validate" and key not in self._running)
-        return bool(keys) and (
-            any(key.kind != "validate" or key in self._memory_queue for key in keys)
-            or any(map(self._can_start, queued))
+        return bool(keys) and (any(key.kind != "validate" for key in keys) or self._has_queued_validations())
+
+    def _has_queued_validations(self) -> bool:
+        """Return whether one waits for memory or for a slot."""
+        keys = {key for key in self._ready if key.kind == "validate"} - self._waiting - self._context.stalls.keys()
+        return any(
+            key in self._memory_queue if key in self._running else self._can_start(self._ready[key]) for key in keys
         )
 
     def _update_masked_batches(self) -> None:
@@ -120,7 +124,12 @@ class GroupDriver:
             for task in progress.ready_tasks
             if task.group_index == self._group_index
         }
-        ready = self._merger.merge_validations(ready, self._running)
+        ready = self._merger.merge_validations(ready, self._running) | {
+            task.key: task
+            for progress in list_jobs_before_cutoff(self._context)
+            for task in progress.speculative_tasks
+            if task.group_index == self._group_index
+        }
         self._ready = ready = ready | self._select_early_batches(ready)
         self._ready_changed.notify()
         for key in [key for key, task in self._running.items() if key not in ready or task.done()]:
@@ -202,6 +211,8 @@ class GroupDriver:
         """A validation, whose inputs may never arrive, and an optional batch occupy no slot without a quorum."""
         if ready.is_shared and self._context.view.is_claimed(ready.key, self._group_index):
             return False
+        if ready.key.kind == "speculate":
+            return self._has_quorums(ready) and not self._has_queued_validations()
         return not (ready.key.kind == "validate" or ready.reads_copy or ready.lacks_centers) or self._has_quorums(ready)
 
     def _get_load(self, ready: ReadyTask) -> BatchLoad:
@@ -236,14 +247,14 @@ class GroupDriver:
         """Return whether an attempt of `task` may start now. The queue keeps one kind from starving another."""
         if not reserves_memory(task, ready.group):
             return True
-        if not ready.lacks_centers:
+        if is_required := not ready.lacks_centers and ready.key.kind != "speculate":
             self._memory_queue.setdefault(ready.key)
         if next((key for key in self._memory_queue if key not in self._waiting), ready.key) != ready.key:
             return False
         if self._memory.admits_attempt(predict_task_cost(ready.group, task)):
             self._memory_queue.pop(ready.key, None)
             return True
-        if not ready.lacks_centers:
+        if is_required:
             self._abandon_early_batch()
         return False
 
@@ -356,7 +367,7 @@ class GroupDriver:
         built_formats: set[MaskFormat | None] = set()
         loss_count = 0
         try:
-            while not is_validation or self._has_quorums(ready):
+            while key.kind not in ("validate", "speculate") or self._has_quorums(ready):
                 ready = await self._wait_for_centers(ready) if policy.failure_count else self._refresh_task(ready)
                 ready = self._divider.choose_part(ready)
                 await self._wait_for_quorum(ready)
@@ -364,8 +375,12 @@ class GroupDriver:
                 chosen = policy.choose_omitted(slacks)
                 omitted = chosen | self._list_omitted_without_inputs(policy, slacks[0])
                 task = ready.task
-                # A retry or a part of a batch uses no stored masks.
-                if isinstance(task, AssignTask) and not policy.failure_count and not ready.result_key:
+                # A retry, a part of a batch and a speculative batch use no stored masks.
+                if (
+                    isinstance(task, AssignTask)
+                    and key.kind == "assign"
+                    and not (policy.failure_count or ready.result_key)
+                ):
                     task, omitted = self._masks.add_masks(key.job_id, task, slacks[0].workers)
                 if await self._build_circuits(ready, task, built_formats):
                     continue
@@ -499,7 +514,7 @@ class GroupDriver:
         async def write_result() -> None:
             if result.key.kind == "copy":
                 await warm_start.record_copy(context, result, self._fence)
-            elif result.key.kind == "validate":
+            elif result.key.kind in ("validate", "speculate"):
                 await context.catalog.write(conditions, records)
             else:
                 await write_while_running(context, result.key.job_id, conditions, records)

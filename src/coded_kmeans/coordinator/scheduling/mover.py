@@ -65,8 +65,10 @@ def list_useful_moves(progress: JobProgress, source_index: int) -> Iterator[tupl
     if job.state != "running" or not can_copy_batches(progress.cluster, job):
         return
     pass_index = job.committed_iteration
-    if all(progress.find_batch_result(pass_index, batch) for batch in progress.batches):
+    if all(progress.find_batch_result(pass_index, batch) for batch in progress.get_batches(pass_index)):
         pass_index += 1
+    if job.speculative_ranges and not pass_index:  # That pass has other batches, and its times include idle ones.
+        return
     results: defaultdict[int, list[TaskResult]] = defaultdict(list)
     remaining_rows: Counter[int] = Counter()
     candidates = []

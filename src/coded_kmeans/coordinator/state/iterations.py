@@ -47,6 +47,11 @@ class JobIterations:
                 if not ready.is_shared and self._get_centers(pass_index - 1, ready.group_index):
                     yield ready
 
+    def iterate_speculative_batches(self) -> Iterator[ReadyTask]:
+        """Yield those of an open job. `speculation.py` describes them."""
+        for key, batch in self._records.speculative_batches.items():
+            yield replace(self._create_assignment(0, batch, self._start.get_centers(batch.group_index)), key=key)
+
     def build_next_commit(self) -> Commit | None:
         records, iteration = self._records, self._job.committed_iteration + 1
         centers = _require_all([self._get_centers(iteration, index) for index in range(records.cluster.group_count)])
@@ -88,23 +93,25 @@ class JobIterations:
     def _get_batch_totals(self, group_index: int) -> dict[int, str | None]:
         """Return by batch index the totals that the group has computed, and None for those that it still may."""
         pass_index, totals = self._job.committed_iteration, {}
-        for batch in self._records.batches:
+        for batch in self._records.get_batches(pass_index):
             result = self._records.find_batch_result(pass_index, batch)
             if group_index in ((result.group_index,) if result else self._records.get_batch_groups(batch)):
-                totals[batch.index] = self._get_output(pass_index, "assign", batch.index, "totals")
+                name = format_object_name(self._job.job_id, "totals", result.attempt_id) if result else None
+                totals[batch.index] = name
         return totals
 
     def _compute_gather_number(self, group_index: int, batch_indexes: list[int]) -> int:
         """A batch whose result was lost may run again in another group. No earlier gather must then be used."""
-        if batch_indexes == [batch.index for batch in self._records.batches if batch.group_index == group_index]:
+        batches = self._records.get_batches(self._job.committed_iteration)
+        if batch_indexes == [batch.index for batch in batches if batch.group_index == group_index]:
             return group_index
         return self._records.cluster.group_count + int(compute_token(group_index, *batch_indexes)[:15], 16)
 
-    def _order_batches(self) -> Iterator[tuple[Batch, BatchCopy | None]]:
+    def _order_batches(self, pass_index: int) -> Iterator[tuple[Batch, BatchCopy | None]]:
         """Batches without a copy come first. The two groups then take the others from opposite ends."""
-        batches, copies = self._records.batches, self._records.copies
+        batches, copies = self._records.get_batches(pass_index), self._records.copies
         yield from ((batch, None) for batch in sorted(batches, key=lambda batch: batch.index in copies))
-        yield from ((batches[index], copies[index]) for index in sorted(copies, reverse=True))
+        yield from ((batch, copies[batch.index]) for batch in reversed(batches) if batch.index in copies)
 
     @functools.cached_property
     def _segment_holders(self) -> dict[str, str]:
@@ -120,7 +127,7 @@ class JobIterations:
 
     def _iterate_assignments(self, pass_index: int, is_early: bool = False) -> Iterator[ReadyTask]:
         prefixes = find_finished_prefixes(self._records.results.values(), pass_index)
-        for batch, copy in self._order_batches():
+        for batch, copy in self._order_batches(pass_index):
             if ((centers := self._get_centers(pass_index, (copy or batch).group_index)) is None) != is_early:
                 continue
             start, attempt_ids = prefixes.get(batch.index, (0, []))

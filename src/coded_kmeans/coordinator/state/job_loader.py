@@ -14,6 +14,7 @@ from coded_kmeans.coordinator.state.catalog import (
     format_pass_prefix,
 )
 from coded_kmeans.coordinator.state.progress import JobProgress, can_copy_batches
+from coded_kmeans.coordinator.state.speculation import can_speculate
 from coded_kmeans.coordinator.state.uploads.manifest_index import ManifestIndex
 from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.metadata.interface import Entry, KeyRange
@@ -52,6 +53,8 @@ def predict_ranges(
     job_id, prefixes, ranges = job.job_id, [], set()
     if job.keeps_complete_uploads and (is_changed or not cached or cached.complete_stagings):
         prefixes.append(format_data_prefix(job_id, "validation/"))
+    if job.sealed_at is None and can_speculate(job) and (is_changed or not cached or cached.has_changing_results):
+        prefixes.append(format_pass_prefix(job_id, 0))
     if job.state == "running":
         prefixes += [format_pass_prefix(job_id, job.committed_iteration + each) for each in range(2 + is_changed)]
         prefixes += [format_data_prefix(job_id, "copy/")] * can_copy_batches(cluster, job)
@@ -88,7 +91,7 @@ class JobLoader:
         """Return None if the job's other records contradict `job`."""
         snapshot, job_id = self._snapshot, job.job_id
         is_unchanged = cached is not None and cached.revision == revision
-        if cached and is_unchanged and job.state != "running" and not cached.complete_stagings:
+        if cached and is_unchanged and not cached.has_changing_results:
             return cached
         if cached and (is_unchanged or (job.sealed_at is not None and cached.job.sealed_at == job.sealed_at)):
             manifests, index, commits, stagings = cached.manifests, cached.index, cached.commits, cached.stagings
@@ -105,6 +108,8 @@ class JobLoader:
             prefixes = [format_data_prefix(job_id, "validation/")]
         elif job.state == "succeeded" or job.sealed_at is None:
             prefixes = []
+        if job.sealed_at is None and can_speculate(job):
+            prefixes.append(format_pass_prefix(job_id, 0))
         current_results, obsolete = decode_results([each for prefix in prefixes for each in snapshot[KeyRange(prefix)]])
         results, copies = {result.key: result for result in current_results}, {}
         self.obsolete_results += obsolete

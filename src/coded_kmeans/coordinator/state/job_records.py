@@ -11,6 +11,7 @@ from coded_kmeans.api.records import Batch, Commit, JobRecord, Manifest, list_ba
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.segments import iterate_segment_prefixes
 from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskKey, TaskResult
+from coded_kmeans.coordinator.state.speculation import can_speculate, list_first_pass_batches, list_speculative_batches
 from coded_kmeans.coordinator.state.uploads.manifest_index import ManifestIndex
 from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.lloyd.layout import ShareLayout
@@ -25,7 +26,7 @@ class JobRecords:
     manifests: tuple[Manifest, ...]
     commits: tuple[Commit, ...]
     results: dict[TaskKey, TaskResult]
-    """Of the committed pass and the next one, or of the validations of `complete_stagings`."""
+    """Of the committed pass and the next one, or of the validations of `complete_stagings` and speculative batches."""
     stagings: tuple[Staging, ...] = ()
     """Oldest first."""
     partial_index: ManifestIndex = field(default_factory=ManifestIndex)
@@ -100,6 +101,37 @@ class JobRecords:
         return list_batches(self.job, self.manifests, self.cluster)
 
     @functools.cached_property
+    def speculative_batches(self) -> dict[TaskKey, Batch]:
+        batches = list_speculative_batches(self.cluster, self.job, self.manifests)
+        return {key: batch for key, (_, batch) in batches.items()}
+
+    @functools.cached_property
+    def _speculative_results(self) -> dict[int, TaskResult]:
+        """By batch index."""
+        batches = self.speculative_batches
+        return {batches[key].index: self.results[key] for key in batches.keys() & self.results.keys()}
+
+    @functools.cached_property
+    def discarded_results(self) -> list[TaskResult]:
+        """Those of the speculative batches whose upload was withdrawn, or that the seal has not adopted."""
+        results = (each for each in self.results.values() if each.key.kind == "speculate")
+        return [each for each in results if each.key not in self.speculative_batches]
+
+    @property
+    def has_changing_results(self) -> bool:
+        """Whether `results` can change without the job's revision."""
+        is_speculating = self.job.state == "open" and can_speculate(self.job)
+        return bool(self.job.state == "running" or self.complete_stagings or is_speculating or self.discarded_results)
+
+    @functools.cached_property
+    def _first_pass_batches(self) -> list[Batch]:
+        return list_first_pass_batches(self.batches, list(self.speculative_batches.values()))
+
+    def get_batches(self, pass_index: int) -> list[Batch]:
+        """Return the batches of one pass of the sealed job."""
+        return self._first_pass_batches if self.job.speculative_ranges and not pass_index else self.batches
+
+    @functools.cached_property
     def manifest_digests(self) -> dict[str, str | None]:
         """By upload id. Includes None for each withdrawn upload, whose copies remain on the workers."""
         return {each.upload_id: each.digest for each in self.manifests} | dict.fromkeys(self.job.withdrawn_ids)
@@ -149,7 +181,9 @@ class JobRecords:
         return (batch.group_index, copy.group_index) if copy else (batch.group_index,)
 
     def find_batch_result(self, pass_index: int, batch: Batch) -> TaskResult | None:
-        return self.results.get(TaskKey(self.job.job_id, pass_index, "assign", batch.index))
+        """A speculative batch whose result is lost after the seal runs again like any other batch."""
+        result = self.results.get(TaskKey(self.job.job_id, pass_index, "assign", batch.index))
+        return result or self._speculative_results.get(batch.index)
 
     def locate_labels(self, holder: str, iteration: int) -> dict[str, tuple[Segment, ...]]:
         """Return the segments of each upload of `holder`, with the group that holds their labels of `iteration`."""
@@ -161,10 +195,18 @@ class JobRecords:
             if manifest.holder == holder
         }
 
+    def list_effective_results(self) -> list[TaskResult]:
+        """Return `results`, with each speculative one that counts under the key of its batch, and no other."""
+        results = {key: each for key, each in self.results.items() if key.kind != "speculate"}
+        for index, result in self._speculative_results.items():
+            key = TaskKey(self.job.job_id, 0, "assign", index)
+            results.setdefault(key, replace(result, key=key))
+        return list(results.values())
+
     @property
     def completed_row_passes(self) -> int:
         committed = self.job.committed_iteration
         if self.job.state == "succeeded":
             return (committed + 1) * self.job.row_count
-        count = committed * self.job.row_count + sum(result.row_count for result in self.results.values())
+        count = committed * self.job.row_count + sum(result.row_count for result in self.list_effective_results())
         return max(count, self.latest_row_pass_count)

@@ -11,7 +11,14 @@ from typing import Literal
 from msgspec.structs import replace
 
 from coded_kmeans.api.messages import Revision
-from coded_kmeans.api.records import WITHDRAWAL_CAPACITY, JobRecord, Manifest, Withdrawal, describe_excess_batches
+from coded_kmeans.api.records import (
+    WITHDRAWAL_CAPACITY,
+    JobRecord,
+    Manifest,
+    SegmentRange,
+    Withdrawal,
+    describe_excess_batches,
+)
 from coded_kmeans.api.requests import MAXIMUM_CUTOFF_DAYS
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.audit import (
@@ -36,6 +43,7 @@ from coded_kmeans.coordinator.state.participants import Participants, list_exclu
 from coded_kmeans.coordinator.state.progress import JobProgress, ReadyTask
 from coded_kmeans.coordinator.state.request_fences import format_fence_prefix, read_job_fence
 from coded_kmeans.coordinator.state.results import can_commit
+from coded_kmeans.coordinator.state.speculation import list_speculative_batches
 from coded_kmeans.coordinator.state.uploads.missing_shares import is_upload_blocked
 from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError, UnavailableError
@@ -88,7 +96,18 @@ async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
     batch_sizes = plan_batches(context.cluster, job, manifests, context.count_lanes())
     if reason := describe_excess_batches(sum(map(len, batch_sizes))):  # Admission omits padding and split batches.
         return _change_state(job, "failed", reason=reason, ended_at=now)
-    return replace(job, state="running", batch_sizes=batch_sizes, sealed_at=now)
+    ranges = await _list_finished_ranges(context, job, manifests)
+    return replace(job, state="running", batch_sizes=batch_sizes, speculative_ranges=ranges, sealed_at=now)
+
+
+async def _list_finished_ranges(
+    context: Context, job: JobRecord, manifests: Sequence[Manifest]
+) -> tuple[SegmentRange, ...]:
+    """Return those of the speculative batches that have a result. One that changes meanwhile costs only time."""
+    if not (batches := list_speculative_batches(context.cluster, job, manifests)):
+        return ()
+    keys = {each.key for each in await context.catalog.read_results(format_pass_prefix(job.job_id, 0))}
+    return tuple(segment_range for key, (segment_range, _) in batches.items() if key in keys)
 
 
 def _find_seal_failure(participants: Participants, manifests: Sequence[Manifest]) -> str | None:

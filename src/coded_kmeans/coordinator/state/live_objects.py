@@ -84,7 +84,8 @@ def _iterate_part_outputs(records: JobRecords, result: TaskResult) -> _Objects:
         BatchPart.decode_number(number),
         functools.partial(format_object_name, job_id, suffix=result.attempt_id),
     )
-    if records.find_batch_result(pass_index, batch := records.batches[part.batch_index]):
+    batch = next(each for each in records.get_batches(pass_index) if each.index == part.batch_index)
+    if records.find_batch_result(pass_index, batch):
         return
     if pass_index:
         yield format_name("labels"), result.group_index, get_format("labels", part.select_segments(batch).block_count)
@@ -105,7 +106,7 @@ def _iterate_task_outputs(records: JobRecords) -> _Objects:
         if kind == "update" and not number and records.stores_counts(pass_index):
             yield format_name("counts"), number, get_format("counts")
         if (
-            kind in ("assign", "gather")
+            (kind in ("assign", "gather") or result.key in records.speculative_batches)
             and pass_index < job.parameters.iteration_count
             and not has_update(records, pass_index)
         ):

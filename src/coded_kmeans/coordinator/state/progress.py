@@ -59,6 +59,12 @@ class JobProgress(JobRecords):
         return [task for task in tasks if task.key not in self.results]
 
     @functools.cached_property
+    def speculative_tasks(self) -> list[ReadyTask]:
+        """The batches of the first pass that may run before the cutoff, and have no result."""
+        tasks = JobIterations(self, self.start).iterate_speculative_batches() if self.job.accepts_uploads else ()
+        return [task for task in tasks if task.key not in self.results]
+
+    @functools.cached_property
     def next_commit(self) -> Commit | None:
         return JobIterations(self, self.start).build_next_commit() if self.job.state == "running" else None
 

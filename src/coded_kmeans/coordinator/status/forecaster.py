@@ -42,7 +42,7 @@ class Forecaster:
                     continue
                 self._forecasts[job_id] = await self._create_forecast(progress)
             forecast, plan = self._forecasts[job_id]
-            forecast.record_results(progress.results.values())
+            forecast.record_results(progress.list_effective_results())
             masked_pass_count = self._count_masked_passes(progress, plan, forecast.uses_masks) if plan else 0
             seconds = forecast.predict_remaining_seconds(context.clock.get_local_time(), masked_pass_count)
             if seconds is not None:
