@@ -71,6 +71,13 @@ def test_chosen_threshold_covers_a_site_and_the_paused_workers(site_count, host_
     assert assignment.describe_site_risks() == []
 
 
+def test_default_group_size_respects_the_limit_of_each_operator():
+    hosts = [{"address": f"h{index}", "operator": f"operator-{index}", "workers": 100} for index in range(10)]
+    hosts[0]["coordinator"] = True
+    assignment = assign_workers(load_inventory({"hosts": hosts}), 15, None, None)
+    assert (assignment.group.size, len(assignment.groups), assignment.group.fault_threshold) == (142, 7, 23)
+
+
 def test_too_few_sites_for_any_threshold_are_refused():
     with pytest.raises(InvalidInputError, match=r"need fault threshold 6 .* at most 4; add sites, or pass --fault"):
         assign_workers(load_inventory(create_inventory(3, 5)), 5, None, 15)

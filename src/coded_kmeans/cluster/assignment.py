@@ -110,8 +110,8 @@ def _assign_groups(
     inventory: Inventory, privacy_threshold: int, fault_threshold: int, group_size: int | None
 ) -> Assignment:
     hosts = inventory.hosts
-    worker_count = sum(host.workers for host in hosts)
-    group, group_count = choose_groups(worker_count, privacy_threshold, fault_threshold, group_size)
+    counts = Counter(host.operator_name for host in hosts for _ in range(host.workers))
+    group, group_count = choose_groups(counts.total(), privacy_threshold, fault_threshold, group_size, counts.values())
     members, spares = _select_spares(inventory, group.size * group_count, privacy_threshold * group_count)
     host_indexes = {host.address: index for index, host in enumerate(hosts)}
     operator_indexes = {host.operator_name: index for index, host in enumerate(hosts)}

@@ -1,5 +1,6 @@
 """Coding parameters of one group, and the division of workers into groups."""
 
+from collections.abc import Collection
 from dataclasses import dataclass, replace
 
 from coded_kmeans.errors import InvalidInputError
@@ -93,9 +94,16 @@ class GroupParameters:
 
 
 def choose_groups(
-    worker_count: int, privacy_threshold: int, fault_threshold: int, group_size: int | None = None
+    worker_count: int,
+    privacy_threshold: int,
+    fault_threshold: int,
+    group_size: int | None = None,
+    operator_worker_counts: Collection[int] = (),
 ) -> tuple[GroupParameters, int]:
-    """Return the fastest of the groups that have the most surplus answers, and their count, or say what would work."""
+    """Return the fastest of the groups that have the most surplus answers, and their count, or say what would work.
+
+    Sizes at which no operator needs more than T members of a group come first. The caller must still check that limit.
+    """
     if privacy_threshold < 1 or fault_threshold < 0:
         raise InvalidInputError(
             f"privacy threshold must be at least 1 and fault threshold at least 0, "
@@ -126,9 +134,12 @@ def choose_groups(
             )
         groups = [group for group in groups if group.size == group_size]
 
-    def rank_group(group: GroupParameters) -> tuple[int, float]:
+    def rank_group(group: GroupParameters) -> tuple[int, bool, float]:
         """Each worker sends about 2 n elements per K L values, so a group's rate is proportional to K L / n."""
-        return group.surplus_count, worker_count // group.size * group.stripe_count * group.slot_count / group.size
+        count = worker_count // group.size
+        allowed_count = sum(min(each, privacy_threshold * count) for each in operator_worker_counts)
+        rate = count * group.stripe_count * group.slot_count / group.size
+        return group.surplus_count, allowed_count >= count * group.size, rate
 
     best = max((group.add_surplus() for group in groups), key=rank_group)
     return best, worker_count // best.size
