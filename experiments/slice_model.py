@@ -20,22 +20,22 @@ from unittest import mock
 import numpy as np
 
 from coded_kmeans.api.tasks import AssignTask
-from coded_kmeans.coding.group import choose_groups
+from coded_kmeans.coding.group import GroupParameters, choose_groups
 from coded_kmeans.coordinator.scheduling.admission import BatchLoad, admits_batch
 from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.runtime import step_order
-from coded_kmeans.mpc.runtime.leader_load import LeaderLoad, LeaderPool
+from coded_kmeans.mpc.runtime.leader_load import LeaderLoad, LeaderPool, LeaderSite
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 from coded_kmeans.mpc.slices import leader
-from coded_kmeans.mpc.slices.agreement import SliceAgreement, SliceReport
+from coded_kmeans.mpc.slices.agreement import SLOW_SPEED, SliceAgreement, SliceReport
 from coded_kmeans.mpc.slices.messages import RunSchedule, RunSelection
 from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.planning.programs import build_program
+from coded_kmeans.planning.timing import TCP_PAYLOAD_BYTES_PER_MEGABIT
 
-GROUP = choose_groups(150, 15, 15, 150)[0]
-POSITIONS = range(GROUP.size)
-ROWS_PER_BLOCK = 208
+GROUP_SIZE, PRIVACY_THRESHOLD = 150, 15
+POSITIONS = range(GROUP_SIZE)
 TICK_MILLISECONDS, TICKS_PER_REPORT = 100, 4
 PERCENTILES = 0, 2, 5, 10, 25, 50, 75, 90, 95, 98, 100
 SENT_MEGABYTES_PER_SECOND = 154, 195, 217, 225, 251, 271, 288, 306, 312, 318, 324
@@ -44,16 +44,16 @@ RELATIVE_CPU_TIMES = 1.48, 1.29, 1.21, 1.16, 1.07, 1.0, 0.95, 0.91, 0.87, 0.82, 
 """These three were measured on 150 machines, at PERCENTILES."""
 
 
-def build_slice_program(block_count: int, has_masks: bool) -> SliceProgram:
+def build_slice_program(group: GroupParameters, block_count: int, has_masks: bool) -> SliceProgram:
     parameters = JobParameters(
         cluster_count=64, iteration_count=1, precision_bits=16, lower_bounds=(0.0,) * 32, upper_bounds=(1.0,) * 32
     )
     task = partial(AssignTask, parameters, ("rows",), 120 * block_count, "centers", False, True)
-    plan = partial(plan_batch, GROUP, parameters, 120 * block_count)
-    mask_format = plan().mask_format.add_label_masks(GROUP, parameters.cluster_count, parameters.label_bits)
+    plan = partial(plan_batch, group, parameters, 120 * block_count)
+    mask_format = plan().mask_format.add_label_masks(group, parameters.cluster_count, parameters.label_bits)
     masks = tuple(f"mask-{index}" for index in range(plan(mask_format).object_count))
     with mock.patch.object(SliceProgram, "load", autospec=True, side_effect=SliceProgram.load) as load:
-        build_program(GROUP, task(masks, mask_format) if has_masks else task())
+        build_program(group, task(masks, mask_format) if has_masks else task())
     program: SliceProgram = load.call_args.args[0]
     return program
 
@@ -70,15 +70,15 @@ class Batch:
 
     def __init__(self, model: "Model", slice_count: int) -> None:
         self.model, self.slice_count, self.start_time = model, slice_count, model.now
-        self.load = LeaderLoad(model.pool, model.random.randrange(GROUP.size))
+        self.load = LeaderLoad(model.pool, model.random.randrange(GROUP_SIZE))
         self.arrived: set[int] = set()
         self.deals = [Counter[int]() for _ in POSITIONS]
         self.anchors: dict[int, int] = {}
         self.table_holders = defaultdict[int, set[int]](set)
         self.core_ids: dict[int, int] = {}
         self.led_runs: list[list[int]] = [[] for _ in POSITIONS]
-        self.results, self.step_counts = [0] * GROUP.size, [(0, 0)] * GROUP.size
-        self.agreement = SliceAgreement(GROUP, self.create_report(0), self.load)
+        self.results, self.step_counts = [0] * GROUP_SIZE, [(0, 0)] * GROUP_SIZE
+        self.agreement = SliceAgreement(model.group, self.create_report(0), self.load)
         self.end_time = np.inf
         for position in POSITIONS:
             model.compute(position, model.options.prologue_seconds, partial(self.arrived.add, position))
@@ -113,7 +113,7 @@ class Batch:
     def start_followers(self, position: int, epoch: int) -> None:
         self.table_holders[epoch].add(position)
         for run_id, core_id in self.core_ids.items():
-            if run_id // GROUP.size == epoch:
+            if run_id // GROUP_SIZE == epoch:
                 self.model.core.start_follower(position, core_id)
 
     def apply_schedule(self, schedule: RunSchedule) -> None:
@@ -127,10 +127,10 @@ class Batch:
             for position in POSITIONS:
                 self.build_table(position, epoch)
         for run_id in schedule.started_runs:
-            self.core_ids[run_id] = model.core.start_run(run_id % GROUP.size)
-            self.led_runs[run_id % GROUP.size].append(run_id)
+            self.core_ids[run_id] = model.core.start_run(run_id % GROUP_SIZE)
+            self.led_runs[run_id % GROUP_SIZE].append(run_id)
             model.runs.append((self, run_id))
-            for position in self.table_holders[run_id // GROUP.size]:
+            for position in self.table_holders[run_id // GROUP_SIZE]:
                 model.core.start_follower(position, self.core_ids[run_id])
         for run_id in schedule.cancelled_runs:
             model.core.cancel_run(self.core_ids[run_id])
@@ -139,19 +139,26 @@ class Batch:
 class Model:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options, self.core, self.random = options, load_core(), random.Random(options.seed)
+        self.group = choose_groups(GROUP_SIZE, PRIVACY_THRESHOLD, options.fault_threshold, GROUP_SIZE)[0]
+        self.site_size = GROUP_SIZE // options.sites
         self.pool, self.now, self.decision_seconds = LeaderPool(), 0.0, 0.0
+        if options.lists_sites:
+            self.pool.set_sites(
+                [LeaderSite(POSITIONS[each:][: self.site_size]) for each in POSITIONS[:: self.site_size]]
+            )
         self.batches: list[Batch] = []
         self.runs: list[tuple[Batch, int]] = []
         self.epochs: list[tuple[Batch, int]] = []
         self.pause_times: dict[int, float] = {}
         self.killed: list[int] = []
+        self.has_fault = False
         self.kernels: list[list[tuple[float, Callable[[], None]]]] = [[] for _ in POSITIONS]
-        self.step_counts = [(0, 0)] * GROUP.size
-        program = build_slice_program(options.blocks, not options.direct)
+        self.step_counts = [(0, 0)] * GROUP_SIZE
+        program = build_slice_program(self.group, options.blocks, not options.direct)
         layout, self.step_count = program.pad_layout, len(program.exchanges)
         parts = [part for slot_map in layout.row_boundaries for part in layout.list_parts(slot_map)]
         self.pad_bytes = int(
-            sum(count * size for part in parts for count, size in part.list_hops(GROUP)) / GROUP.quorum
+            sum(count * size for part in parts for count, size in part.list_hops(self.group)) / self.group.quorum
         )
         self.pad_seconds = 0.7e-6 * self.pad_bytes
         self.configure_core(program)
@@ -167,9 +174,9 @@ class Model:
         boundaries = np.diff(np.unique([each.stage for each in program.exchanges], return_inverse=True)[1]).nonzero()[0]
         costs[0, boundaries] += 1.6e-6 * options.blocks
         costs[:3] *= options.loop_factor
-        percentiles = np.linspace(0, 100, GROUP.size)
+        percentiles = np.linspace(0, 100, GROUP_SIZE)
         generator = np.random.default_rng(options.seed)
-        cpu_percentiles = percentiles[np.argsort(np.argsort(percentiles + generator.normal(0, 45, GROUP.size)))]
+        cpu_percentiles = percentiles[np.argsort(np.argsort(percentiles + generator.normal(0, 45, GROUP_SIZE)))]
         workers = generator.permutation(
             np.column_stack(
                 [
@@ -181,11 +188,15 @@ class Model:
         )
         workers[: options.slow_links, :2] /= 4
         self.relative_cpu_times = workers[:, 2].tolist()
-        values = [GROUP.size, GROUP.quorum, GROUP.privacy_threshold, self.step_count, leader.REQUEST_WINDOW]
+        values = [GROUP_SIZE, self.group.quorum, PRIVACY_THRESHOLD, self.step_count, leader.REQUEST_WINDOW]
         values += [step_order.FRAMES_PER_MISSED_STEP, options.round_trip_ms // 2]
         loop_costs = np.array([60e-6, 5e-3, 3e-6 * options.blocks]) * cpu * options.loop_factor
-        arrays = [*values, *loop_costs, options.replay_factor], np.column_stack([replies, dealt, *costs * cpu]), workers
+        values = [*values, *loop_costs, options.replay_factor, self.site_size, options.seed_departed]
+        arrays = values, np.column_stack([replies, dealt, *costs * cpu]), workers
         self.core.configure_model(*(np.array(each, float).tobytes() for each in arrays))
+        self.uplink_rate = options.uplink_megabits * TCP_PAYLOAD_BYTES_PER_MEGABIT
+        for site in range(options.sites):
+            self.core.set_uplink(site, int(self.uplink_rate / 1e3))
 
     def compute(self, position: int, seconds: float, on_done: Callable[[], None]) -> None:
         """Queue a kernel for the worker's thread pool."""
@@ -202,10 +213,17 @@ class Model:
 
     def inject_faults(self, kill_time: float) -> None:
         options = self.options
-        if self.now >= kill_time and not self.killed:
-            self.killed = list(POSITIONS[5::10])
-        interval_index = int(self.now / options.pause_seconds + options.seed * 0.37)
-        paused = random.Random(f"{options.seed}/{interval_index}").sample(POSITIONS, options.paused) + self.killed
+        if self.now >= kill_time and not self.has_fault:
+            self.has_fault = True
+            if options.slow_site:
+                self.core.set_uplink(options.sites - 1, int(options.slow_site * self.uplink_rate / 1e3))
+            else:
+                self.killed = list(POSITIONS[-self.site_size :] if options.sites > 1 else POSITIONS[5::10])
+            for position in self.killed:
+                self.core.set_down(position, True)
+        generator = random.Random(f"{options.seed}/{int(self.now / options.pause_seconds + options.seed * 0.37)}")
+        running = [each for each in range(GROUP_SIZE * options.groups) if each % GROUP_SIZE not in self.killed]
+        paused = [each for each in generator.sample(running, options.paused) if each < GROUP_SIZE] + self.killed
         self.pause_times = {position: self.pause_times.get(position, self.now) for position in paused}
         for position in POSITIONS:
             self.core.set_paused(position, position in self.pause_times)
@@ -226,10 +244,11 @@ class Model:
 
     def find_running_workers(self, timeout_seconds: float) -> int:
         silent = build_mask(each for each, start in self.pause_times.items() if self.now > start + timeout_seconds)
-        return (1 << GROUP.size) - 1 & ~silent & ~build_mask(self.killed)
+        return (1 << GROUP_SIZE) - 1 & ~silent & ~build_mask(self.killed)
 
     def apply_decision(self, batch: Batch) -> None:
         batch.load.live, batch.load.timely = self.find_running_workers(np.inf), self.find_running_workers(0.35)
+        batch.load.departed = 0 if self.options.seed_departed else build_mask(self.killed)
         start_time = time.process_time()
         decision = batch.agreement.decide(self.now, self.find_running_workers(2.75))
         self.decision_seconds += time.process_time() - start_time
@@ -250,13 +269,17 @@ class Model:
     def get_loop_seconds(self) -> np.ndarray:
         return np.array([self.core.get_busy_milliseconds(position) for position in POSITIONS]) / 1e3
 
+    def get_uplink_megabytes(self) -> float:
+        """Return the mean of the sites without a fault, each in its busier direction."""
+        return float(np.mean([self.core.get_uplink_megabytes(site) for site in range(max(self.options.sites - 1, 1))]))
+
     def run_pass(self, kill_delay_seconds: float = np.inf) -> dict[str, object]:
         options, events = self.options, (ctypes.c_int * 2**21)()
-        slice_count = -(-options.million_rows * 10**6 // (ROWS_PER_BLOCK * options.blocks))
+        slice_count = -(-options.million_rows * 10**6 // (self.group.block_row_count * options.blocks))
         sizes = [len(each) for each in np.array_split(range(slice_count), -(-slice_count // options.batch_slices))]
         sent_megabytes, intervals = [self.core.get_sent_megabytes()], list[tuple[int, int]]()
         start_time, earlier_run_count, self.decision_seconds = self.now, len(self.runs), 0.0
-        earlier_loop_seconds = self.get_loop_seconds()
+        earlier_loop_seconds, uplink_megabytes = self.get_loop_seconds(), [self.get_uplink_megabytes()]
         while sizes or self.batches:
             self.inject_faults(start_time + kill_delay_seconds)
             if sizes and self.has_capacity():
@@ -269,6 +292,7 @@ class Model:
                 else:
                     self.epochs[item][0].record_deal(position, self.epochs[item][1], dealer)
             sent_megabytes.append(self.core.get_sent_megabytes())
+            uplink_megabytes.append(self.get_uplink_megabytes())
             self.now += TICK_MILLISECONDS / 1e3
             for position in POSITIONS - self.pause_times.keys():
                 if self.kernels[position]:
@@ -282,7 +306,9 @@ class Model:
                     batch.load.close()
                     self.batches.remove(batch)
                     intervals.append((round(batch.start_time - start_time), round(self.now - start_time)))
-        rates = np.diff(sent_megabytes[:: 1000 // TICK_MILLISECONDS]) / GROUP.size
+        rates = np.diff(sent_megabytes[:: 1000 // TICK_MILLISECONDS]) / GROUP_SIZE
+        percentages = 1e8 * np.diff(uplink_megabytes[:: 10_000 // TICK_MILLISECONDS]) / (10 * self.uplink_rate)
+        uplink_seconds = 1e6 * (uplink_megabytes[-1] - uplink_megabytes[0]) / self.uplink_rate
         return {
             "seconds": round(self.now - start_time, 1),
             "seconds_under_half_link": int((rates < 225 / 2).sum()),
@@ -292,6 +318,9 @@ class Model:
             "median_loop_seconds": round(np.median(self.get_loop_seconds() - earlier_loop_seconds), 1),
             "decision_cpu_seconds": round(self.decision_seconds, 2),
             "batch_intervals": intervals,
+            "slow_leader_count": self.pool.find_slow_leaders(self.now, SLOW_SPEED).bit_count(),
+            "uplink_utilization": round(uplink_seconds / (self.now - start_time), 3),
+            "uplink_percent_by_10_seconds": list(map(round, percentages)),
             "megabytes_per_second_by_5_seconds": [round(rates[i : i + 5].mean()) for i in range(0, len(rates), 5)],
         }
 
@@ -303,9 +332,16 @@ def create_parser() -> argparse.ArgumentParser:
         ("million-rows", 100, "of the pass"),
         ("blocks", 1264, "per slice"),
         ("batch-slices", 120, "the most slices of a batch"),
+        ("fault-threshold", 15, "S"),
         ("paused", 0, "workers paused at a time"),
+        ("groups", 1, "over which the paused workers are drawn; only the first is modelled"),
+        ("sites", 1, "of equal size"),
+        ("lists-sites", 1, "0: the leader pool does not know the sites"),
+        ("uplink-megabits", 5000, "per second: this group's part of each site's uplink"),
+        ("slow-site", 0.0, "multiplies the last site's uplink, instead of the kills"),
+        ("seed-departed", 0, "1: killed workers take the seeds, as in release 0.4.0"),
         ("pause-seconds", 5.0, "until another set pauses"),
-        ("kill-time", np.inf, "the second of the last pass in which 15 workers are killed"),
+        ("kill-time", np.inf, "the second of the last pass in which 15 workers or a site are killed; -1: all passes"),
         ("earlier-passes", 1, "in which the pool measures the speeds of the leaders"),
         ("slow-links", 0, "links at a quarter of their rate"),
         ("round-trip-ms", 2, "between workers"),
@@ -324,5 +360,5 @@ def create_parser() -> argparse.ArgumentParser:
 if __name__ == "__main__":
     model = Model(arguments := create_parser().parse_args())
     for _ in range(arguments.earlier_passes):
-        model.run_pass()
+        print(json.dumps(model.run_pass(0 if arguments.kill_time < 0 else np.inf)))
     print(json.dumps(model.run_pass(arguments.kill_time)))

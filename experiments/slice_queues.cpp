@@ -1,5 +1,6 @@
 // The workers of slice_model.py: links, event loops, leaders and followers, advanced in ticks of 1 ms.
 // A connection carries one frame at a time. Each direction of a link is shared equally by its busy connections.
+// A frame between two sites uses their uplinks instead of the workers' links.
 #include <algorithm>
 #include <deque>
 #include <queue>
@@ -11,7 +12,7 @@ constexpr double TICK = 1e-3;
 enum { REPLY = 0, REQUEST = 1, SHARES = 2, SEEDS = 4, PADS = 8 };
 struct Options {
     double size, quorum, seed_count, step_count, request_window, frames_per_missed_step, delay_ticks;
-    double receive_seconds, send_seconds, start_seconds, replay_factor;
+    double receive_seconds, send_seconds, start_seconds, replay_factor, site_size, seeds_departed_workers;
 } options;
 struct Step { double reply_bytes, dealt_bytes, apply_seconds, seed_seconds, reply_seconds, leader_seconds; };
 struct Frame { int run; float bytes; short sender, receiver, step; char flags, pending_links; };
@@ -20,11 +21,12 @@ template <class T> struct Entry {
     bool operator<(const Entry &other) const { return key > other.key; }
 };
 template <class T> using Heap = priority_queue<Entry<T>>;
-struct Link { double rate, served = 0; Heap<int> connections; };
+struct Link { double rate, served = 0, total_bytes = 0; Heap<int> connections; };
+struct Site { Link up, down; };
 struct Worker {
     Link up, down;
     double slowness, credit = 0, frame_count = 0, seeded_count = 0, explicit_count = 0, busy_seconds = 0;
-    bool is_paused = false;
+    bool is_paused = false, is_down = false, has_departed = false;
     deque<Frame> inbox;
     Heap<int> queue;
     vector<int> computing_runs;
@@ -47,6 +49,7 @@ long tick;
 double sent_bytes;
 vector<Step> steps;
 vector<Worker> workers;
+vector<Site> sites;
 vector<Run> runs;
 vector<vector<Frame>> connections, delayed_frames;
 vector<int> events;  // Triples: worker, run, -1 for a result; worker, epoch, dealer for pads.
@@ -54,11 +57,14 @@ mt19937 generator;
 
 void start_frame(int index) {
     Frame &frame = connections[index].front();
-    for (Link *link : {&workers[frame.sender].up, &workers[frame.receiver].down})
+    int from = frame.sender / int(options.site_size), to = frame.receiver / int(options.site_size);
+    for (Link *link : {from == to ? &workers[frame.sender].up : &sites[from].up,
+                       from == to ? &workers[frame.receiver].down : &sites[to].down})
         link->connections.push({link->served + frame.bytes, index});
 }
 
 void send_frame(int sender, int receiver, int run, int step, int flags, double bytes) {
+    if (workers[receiver].is_down) return;
     Frame frame{run, float(bytes + 100), short(sender), short(receiver), short(step), char(flags), 2};
     int index = sender * group_size + receiver;
     sent_bytes += bytes;
@@ -70,8 +76,8 @@ void serve_link(Link &link) {
     for (double bytes = link.rate * TICK; !link.connections.empty();) {
         auto [end, index] = link.connections.top();
         double needed = (end - link.served) * link.connections.size();
-        if (needed > bytes) { link.served += bytes / link.connections.size(); return; }
-        bytes -= needed, link.served = end;
+        if (needed > bytes) { link.served += bytes / link.connections.size(), link.total_bytes += bytes; return; }
+        bytes -= needed, link.total_bytes += needed, link.served = end;
         link.connections.pop();
         auto &frames = connections[index];
         if (--frames.front().pending_links) continue;
@@ -127,6 +133,8 @@ void advance_leader(int id) {
     vector<int> ranks(group_size), latest_first;
     for (int position = 0; position < group_size; position++) ranks[position] = run.followers[position].known_reply;
     for (int index = 0; index < int(run.replies.size()); index++) ranks[run.replies[index]] = step_count + group_size - index;
+    for (int position = 0; position < group_size; position++)
+        if (workers[position].has_departed && !options.seeds_departed_workers) ranks[position] = 1 << 20;
     for (int offset = 1; offset < group_size; offset++) latest_first.push_back((run.leader + offset) % group_size);
     stable_sort(latest_first.begin(), latest_first.end(), [&](int a, int b) { return ranks[a] < ranks[b]; });
     int step = run.step++;
@@ -196,6 +204,7 @@ void configure_model(Options *values, Step *step_values, double *worker_values) 
     options = *values, group_size = options.size, step_count = options.step_count;
     steps.assign(step_values, step_values + step_count);
     workers.resize(group_size), connections.resize(group_size * group_size), delayed_frames.resize(options.delay_ticks + 1);
+    sites.resize(group_size / options.site_size);
     for (Worker &worker : workers)
         worker.up.rate = *worker_values++, worker.down.rate = *worker_values++, worker.slowness = *worker_values++;
 }
@@ -224,6 +233,9 @@ void set_paused(int position, int is_paused) {
     worker.is_paused = is_paused;
 }
 
+void set_down(int position, int has_departed) { workers[position].is_down = true, workers[position].has_departed = has_departed; }
+void set_uplink(int site, int kilobytes_per_second) { sites[site].up.rate = sites[site].down.rate = 1e3 * kilobytes_per_second; }
+int get_uplink_megabytes(int site) { return max(sites[site].up.total_bytes, sites[site].down.total_bytes) / 1e6; }
 void cancel_run(int id) { runs[id].is_cancelled = true; }
 void send_pads(int dealer, int receiver, int epoch, int bytes) { send_frame(dealer, receiver, epoch, 0, PADS, bytes); }
 int get_step(int id) { return runs[id].step; }
@@ -237,6 +249,7 @@ int advance_time(int tick_count, int *output) {
     events.clear();
     while (tick_count--) {
         for (Worker &worker : workers) serve_link(worker.up), serve_link(worker.down);
+        for (Site &site : sites) serve_link(site.up), serve_link(site.down);
         auto &frames = delayed_frames[++tick % delayed_frames.size()];
         shuffle(frames.begin(), frames.end(), generator);
         ranges::stable_sort(frames, {}, &Frame::step);

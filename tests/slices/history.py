@@ -116,7 +116,8 @@ class RecordedCluster(SimulatedCluster):
             coordinator_addresses=("coordinator-0:1",),
         )
         network = {"latency_seconds": random.choice([0.001, 0.01]), "socket_buffer_bytes": random.choice([256, 65536])}
-        super().__init__(Scheduler(random), SimpleNamespace(cluster=config, **network), is_verbose=False)
+        scenario = SimpleNamespace(cluster=config, engine_counts=(0,), **network)
+        super().__init__(Scheduler(random), scenario, is_verbose=False)
         batch = _create_mixed_batch(group, block_count, random)
         self.group, self.history, self._attempt_limit = group, History(batch), attempt_limit
         self.on_send = self.on_decision = lambda *_: None

@@ -29,6 +29,7 @@ def check_history(history):
         _check_polynomials(record, frames)
         _check_single_use(record, slice_indexes, frames)
         _check_deals_to_paused_workers(history, record)
+        _check_departed_workers(record)
     for record in history.attempts.values():
         assert not record.failures, f"a worker has failed: {record.failures[0].reason}"
         _check_outputs(history, record)
@@ -78,7 +79,7 @@ def _check_frame_order(record, slice_indexes):
             continue
         repliers = [position for position in range(group.size) if (run_id, step, True, position) in received]
         assert len(repliers) >= group.quorum, f"{name} is dealt without a quorum"
-        if flags & SHARES and group.fault_threshold <= group.privacy_threshold:
+        if flags & SHARES and group.fault_threshold - record.plan.incarnations.count(b"") <= group.privacy_threshold:
             assert follower in (leader, *repliers), f"absent worker {follower} is sent shares in {name}"
     return frames
 
@@ -144,7 +145,7 @@ def _check_deals_to_paused_workers(history, record):
     """While at most T workers are known to be paused, a new epoch sends them only seeds and check values."""
     group = record.program.group
     openings = [(time, each) for time, each in record.decisions if isinstance(each, RunSchedule) and each.opened_epochs]
-    if not openings or len(history.pauses) + record.plan.incarnations.count(b"") > group.privacy_threshold:
+    if not openings or len(history.pauses) > group.privacy_threshold:
         return
     first_times = {}
     for each in record.transmissions:
@@ -154,6 +155,17 @@ def _check_deals_to_paused_workers(history, record):
             for position, start_time, end_time in history.pauses:
                 is_known = position == each.receiver and start_time + DETECTION_SECONDS < opened_at < end_time
                 assert not is_known or each.sender == position, f"paused worker {position} is sent shares of pads"
+
+
+def _check_departed_workers(record):
+    """A worker that was down before the attempt gets no frame of a run and no pads, and takes none of the T seeds."""
+    schedules = record.list_decisions(RunSchedule)
+    omitted = {position for position, incarnation in enumerate(record.plan.incarnations) if not incarnation}
+    for each in record.transmissions if schedules else ():
+        is_in_slices = each.header is not None or get_step_number(each.tag) == schedules[0].step
+        assert not (is_in_slices and each.receiver in omitted), f"departed worker {each.receiver} is sent a message"
+    for late_positions in (each for schedule in schedules for each in schedule.opened_epochs.values()):
+        assert omitted.isdisjoint(late_positions), "a departed worker takes the seeds of an epoch"
 
 
 def _check_outputs(history, record):

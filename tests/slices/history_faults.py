@@ -162,8 +162,11 @@ def list_points(group, block_count, has_stored_masks=False):
     return sorted(points)
 
 
-def record_history(case):
-    """Return the history of `case`. The first worker to reach its point is the victim."""
+def record_history(case, down_count=0):
+    """Return the history of `case`. The first worker to reach its point is the victim.
+
+    In the modes with slack, `down_count` other workers are down from the start.
+    """
     cluster, faults, run_count = case.create_cluster(), [], 0
     scheduler, random, group = cluster.scheduler, cluster.scheduler.random, case.group
 
@@ -184,7 +187,7 @@ def record_history(case):
             run_seconds = 2 * len(cluster.history.program.exchanges) * cluster.fabric.latency_seconds
             scheduler.call_later(random.uniform(0, 1.5 * run_seconds), end_fault)
 
-    for machine in random.sample(cluster.workers, group.fault_threshold * (case.mode == "no slack")):
+    for machine in random.sample(cluster.workers, group.fault_threshold if case.mode == "no slack" else down_count):
         scheduler.call_at(START_SECONDS / 2, machine.kill)
     observe_points(cluster, handle_point)
     history = cluster.run(on_finish=end_fault)

@@ -7,7 +7,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.mpc.runtime.leader_load import FORGETTING_RUN_COUNT, LATENESS_STEP_COUNT, LeaderLoad, LeaderPool
+from coded_kmeans.mpc.runtime.leader_load import (
+    FORGETTING_RUN_COUNT,
+    LATENESS_STEP_COUNT,
+    LeaderLoad,
+    LeaderPool,
+    LeaderSite,
+)
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 from coded_kmeans.mpc.slices import agreement
 from coded_kmeans.mpc.slices.agreement import SliceAgreement, SliceReport, count_planned_epochs
@@ -110,7 +116,8 @@ class Batch:
         for run_id in schedule.cancelled_runs:
             others = [each for each, index in self.slice_indexes.items() if index == self.slice_indexes[run_id]]
             self.cancelled_runs.add(run_id)
-            assert any(self.steps[each] == STEP_COUNT for each in others if each not in self.cancelled_runs)
+            best_step = max(self.steps[each] for each in others if each not in self.cancelled_runs)
+            assert best_step == self.step_count or (best_step > self.steps[run_id] and len(others) == 2)
         for run_id, slice_index in schedule.started_runs.items():
             epoch, leader = divmod(run_id, self.group.size)
             assert run_id not in self.slice_indexes and epoch in self.agreed_epochs and leader in running
@@ -341,3 +348,56 @@ def test_slow_leader_is_avoided_until_its_speed_is_forgotten_but_a_paused_one_is
     for _ in range(2 * round(FORGETTING_RUN_COUNT)):
         pool.record_progress([(1, 1.0), (2, 1.0)])
     assert pool.get_speed(0) > agreement.SLOW_SPEED
+
+
+def run_slow_steps(batch, step_seconds, get_faults=lambda now: {}):
+    """Each run completes a step every `step_seconds[leader]`. Return the number of steps of all runs."""
+    for index in range(20 * TIMEOUT_TICKS):
+        if batch.selection:
+            return sum(batch.steps.values())
+        now, size = index * TICK_SECONDS, batch.group.size
+        batch.blocked_runs = {
+            each for each in batch.steps if (index + 3 * each) % round(step_seconds[each % size] / TICK_SECONDS)
+        }
+        batch.tick(now, **get_faults(now))
+    pytest.fail("no selection was made")
+
+
+def test_runs_on_saturated_links_are_not_repeated_however_long_their_steps_take():
+    """The last third of the slices waits for leaders, and is at its first steps when the others finish."""
+    pool, group = create_advancing_load().pool, GROUPS[4]
+    batch = Batch(group, 3 * group.size + group.size // 2, pool, step_count=20)
+    run_slow_steps(batch, [7 + position / 4 for position in range(group.size)])
+    assert len(batch.steps) == batch.slice_count
+
+
+def test_isolated_leader_is_replaced_on_saturated_links():
+    batch = Batch(GROUPS[4], 11, create_advancing_load().pool, step_count=20)
+    run_slow_steps(batch, [7] * batch.group.size, lambda now: {"isolated": [0] * (now > 30)})
+    assert len(batch.steps) == 12
+
+
+@pytest.mark.parametrize(("pause_time", "pause_seconds", "keeps_first_run"), [(20, 12, True), (2, 12, False)])
+def test_busy_group_continues_only_one_run_after_a_paused_leader_resumes(pause_time, pause_seconds, keeps_first_run):
+    batch = Batch(GROUPS[4], 11, step_count=200)
+    step_count = run_slow_steps(
+        batch, [TICK_SECONDS] * 14, lambda now: {"paused": [0] * (0 <= now - pause_time < pause_seconds)}
+    )
+    assert len(batch.steps) == 12 and (0 in batch.selection) == keeps_first_run
+    assert step_count < 11.1 * batch.step_count
+
+
+@pytest.mark.parametrize("slice_counts", [(7,), (3, 4), (11, 10), (11, 11, 6)])
+def test_runs_of_all_lanes_spread_evenly_over_the_sites(slice_counts):
+    (pool := LeaderPool()).set_sites([LeaderSite((start, start + 1)) for start in range(0, 14, 2)])
+    batches = [Batch(GROUPS[4], count, pool, step_count=100) for count in slice_counts]
+    for lane, batch in enumerate(batches):
+        batch.load.lane = lane
+    advance_batches(batches, 0, 1)
+    counts = Counter(run_id % 14 // 2 for batch in batches for run_id in batch.steps)
+    assert counts == dict.fromkeys(range(7), sum(slice_counts) // 7)
+
+
+def test_site_with_a_small_uplink_leads_nothing_while_others_can():
+    (pool := LeaderPool()).set_sites([LeaderSite((0, 1), 0.1), LeaderSite(range(2, 9))])
+    assert sorted(list_leaders(pool, 7)) == list(range(2, 9))

@@ -23,15 +23,16 @@ from tests.slices.history_faults import FAULT_KINDS, MODES, Case, Victim, list_p
 SMALL_GROUP, LARGE_GROUP = GroupParameters(6, 1, 1, 2), GroupParameters(9, 2, 2, 2)
 OTHER_GROUPS = [GroupParameters(4, 1, 1), LARGE_GROUP, GroupParameters(7, 1, 2)]
 """Without surplus answers, with a pad code of degree 1, and with S > T."""
+SITE_GROUP = GroupParameters(12, 2, 3, 2)
 
 
-def check_case(case):
+def check_case(case, down_count=0):
     """Return the history. A pause never costs an attempt if it ends, or if the group has slack."""
     try:
-        check_history(history := record_history(case))
+        check_history(history := record_history(case, down_count))
         assert len(history.attempts) == 1 or case.kind != "pause"
     except AssertionError as error:
-        error.add_note(f"replay: check_case({case})")
+        error.add_note(f"replay: check_case({case}, {down_count})")
         raise
     return history
 
@@ -60,6 +61,23 @@ def test_faults_in_batches_of_several_epochs(group, mode):
     for index, kind in enumerate(FAULT_KINDS):
         point = points[(index * len(points) // len(FAULT_KINDS) + 11 * MODES.index(mode)) % len(points)]
         check_case(Case(group, 2 * group.size, point, kind, mode))
+
+
+@pytest.mark.parametrize("kind", FAULT_KINDS)
+def test_fault_while_a_site_is_down(kind):
+    """With S > T, the site's T workers are down from the start, and the victim uses the remaining slack."""
+    points = list_points(SITE_GROUP, 4)
+    for index, mode in enumerate(("permanent", "zombie")):
+        point = points[(3 * FAULT_KINDS.index(kind) + 17 * index) % len(points)]
+        check_case(Case(SITE_GROUP, 4, point, kind, mode), down_count=SITE_GROUP.privacy_threshold)
+
+
+def test_worker_that_is_killed_during_its_batch_gets_no_further_frames_or_seeds():
+    history = check_case(Case(SITE_GROUP, 4, ("step", 1), "kill"))
+    (record,) = history.attempts.values()
+    ((time, schedule),) = [each for each in record.decisions if getattr(each[1], "departed_positions", ())]
+    frames = [each for each in record.transmissions if each.header and each.time > time + 0.1]
+    assert frames and not [each for each in frames if (each.receiver,) == schedule.departed_positions]
 
 
 @pytest.mark.parametrize("kind", ["pause_within_hop", "cut_inbound_links"])

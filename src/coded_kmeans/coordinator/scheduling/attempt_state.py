@@ -115,6 +115,8 @@ class AttemptState:
         self._group_masks = [((1 << group.size) - 1) << start for start in range(0, len(plan.workers), group.size)]
         self._arbiter = Arbiter(group, load, build_mask(plan.task.targets) if isinstance(plan.task, RepairTask) else 0)
         self.finished = self.failed = 0
+        self._awaited = build_mask(position for position, incarnation in enumerate(plan.incarnations) if incarnation)
+        """The positions of the plan that have not been connected yet, and so may still join."""
         self.awaits_centers = isinstance(plan.task, AssignTask) and plan.task.centers is None
         self.has_avoidable_link = False
         self.is_group_busy = False
@@ -175,6 +177,9 @@ class AttemptState:
             disconnects = map(Disconnect, iterate_mask(responsive & ~build_mask(tick.progress)))
             return [*disconnects, self._describe_stall(responsive)]
         self._arbiter.load.live, self._arbiter.load.timely = live, tick.timely
+        self._arbiter.load.stall_fraction = self._timeout_fraction
+        self._awaited &= ~tick.connected
+        self._arbiter.load.departed = self._group_masks[0] & ~live & ~self._awaited
         decisions = self._arbiter.decide(tick.now, responsive & self._group_masks[0])
         if self.awaits_centers and tick.centers:
             self.awaits_centers = False

@@ -21,6 +21,7 @@ from coded_kmeans.coordinator.scheduling.broken_links import BrokenLinks
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.group_memory import GroupMemory
 from coded_kmeans.coordinator.scheduling.idle_work import list_jobs_before_cutoff
+from coded_kmeans.coordinator.scheduling.leader_sites import list_leader_sites
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.coordinator.scheduling.retry_policy import FULL_SWEEP_COUNT, GiveUp, Restore, RetryPolicy, Slack
 from coded_kmeans.coordinator.scheduling.validation_merger import ValidationMerger
@@ -451,6 +452,7 @@ class GroupDriver:
 
     def _create_attempt(self, ready: ReadyTask, task: JobTask, policy: RetryPolicy, omitted: set[int]) -> Attempt:
         context, key = self._context, ready.key
+        self._leaders.set_sites(list_leader_sites(context.cluster, context.get_members(self._group_index)))
         return Attempt(
             context.registry,
             ready.group,

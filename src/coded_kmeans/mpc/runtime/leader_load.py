@@ -5,6 +5,7 @@ import math
 import operator
 from collections import defaultdict
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from coded_kmeans.mpc.runtime.messages import build_mask
 
@@ -15,6 +16,15 @@ LATENESS_STEP_COUNT = 2000
 SPEED_RUN_COUNT, FORGETTING_RUN_COUNT = 1.0, 50.0
 """About the number of runs over which a leader's speed is averaged, and of batches after which it is tried again."""
 MINIMUM_SPEED = 0.1
+FAST_STEP_SECONDS = 1.0
+"""The timeouts of runs suit steps of up to this duration, and grow in proportion to longer ones."""
+
+
+class LeaderSite(NamedTuple):
+    """Positions that share an uplink."""
+
+    positions: Sequence[int]
+    expected_speed: float = 1.0
 
 
 class LeaderPool:
@@ -28,6 +38,14 @@ class LeaderPool:
         self._lateness = defaultdict[int, float](float)
         self._slow_times: dict[int, float] = {}
         self._speeds: dict[int, float] = {}
+        self._sites: Sequence[LeaderSite] = ()
+
+    def set_sites(self, sites: Sequence[LeaderSite]) -> None:
+        """The leaders of a site that is expected to be slow start with that speed, and measurements replace it."""
+        self._sites = sites
+        for site in sites:
+            for position in site.positions if site.expected_speed < 1 else ():
+                self._speeds.setdefault(position, max(site.expected_speed, MINIMUM_SPEED))
 
     def list_loads(self, lane: int | None) -> list["LeaderLoad"]:
         """Return those of `lane`, or of all lanes. Each lane has its own event loop, and so its own capacity."""
@@ -41,10 +59,21 @@ class LeaderPool:
                 weights[position] += weight
         return weights
 
+    def compute_site_loads(self) -> defaultdict[int, float]:
+        """Return for each position the runs per member of its site, in all lanes. They share the site's uplink."""
+        weights, loads = self.add_run_weights(), defaultdict[int, float](float)
+        for positions, _ in self._sites:
+            loads |= dict.fromkeys(positions, sum(weights[each] for each in positions) / len(positions))
+        return loads
+
     def is_idle(self, leaders: int, weight_limit: float) -> bool:
         """Return whether the runs of `leaders` weigh less than `weight_limit`, and no slice waits for a leader."""
         weight = sum(weight for position, weight in self.add_run_weights().items() if leaders >> position & 1)
         return weight < weight_limit and not any(load.awaited_leaders for load in self.loads)
+
+    def get_timeout_factor(self) -> float:
+        """Return the factor for the timeouts of runs. On saturated links a healthy step can take many seconds."""
+        return max([1.0, *(load.step_seconds / FAST_STEP_SECONDS for load in self.loads)])
 
     def find_starting_leaders(self, lane: int) -> int:
         return build_mask(
@@ -96,11 +125,17 @@ class LeaderLoad:
         self.pool.loads.append(self)
         self.live = -1
         """The positions that have not left the attempt."""
+        self.departed = 0
+        """The positions that have left the attempt or were omitted. Unlike an awaited one, they never join it."""
         self.timely = -1
         """The positions that have not missed a heartbeat."""
+        self.stall_fraction = 0.0
+        """The elapsed part of the timeout after which the attempt is abandoned for lack of progress."""
         self.run_weights = defaultdict[int, float](float)
         self.is_advancing = False
         """Whether any of the attempt's runs is not blocked."""
+        self.step_seconds = 0.0
+        """How long a step of a healthy leader has recently taken."""
         self.is_starting = False
         """Whether the attempt has runs for at least half of the workers, and most are in their first steps."""
         self.awaited_leaders = 0
@@ -140,7 +175,7 @@ class LeaderLoad:
         """Record that the attempt needs no further leader."""
         self.run_weights.clear()
         self.silent_senders.clear()
-        self.lacks_pads = False
+        self.lacks_pads, self.step_seconds = False, 0.0
         self.is_advancing, self.is_starting, self.pending_run_count = False, False, 0
         self.awaited_leaders, self.unstarted_fraction, self.takeover_time = 0, 0.0, -math.inf
 

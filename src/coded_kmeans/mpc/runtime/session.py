@@ -166,6 +166,8 @@ class Session:
         """They compare the current operation's outputs with their source, once those have their checksums (leak)."""
         self.verifies_products = False
         """That of the running program."""
+        self.departed_positions: set[int] = set()
+        """Those that the arbiter has reported as having left the attempt. They get no further message."""
         self.remaining_fraction = 1.0
         """Of the traffic of the program's operations. It depends on no secret."""
         self._latest_steps = [-1] * (2 * group.size)
@@ -265,6 +267,7 @@ class Session:
 
     def send(self, step: Step, hop: int, messages: Iterable[tuple[int, Array]]) -> None:
         """Send contiguous arrays to positions. Each sender starts at another receiver, which avoids incast."""
+        messages = (message for message in messages if message[0] not in self.departed_positions)
         ordered = sorted(messages, key=lambda message: (message[0] - self.position - 1) % self.group.size)
         payloads = [(receiver, values.reshape(-1).view("u1").data) for receiver, values in ordered]
         self.channel.send(step.get_tag(hop), payloads, step.stage)

@@ -6,9 +6,9 @@ An epoch is *opened*, and *agreed* once a quorum holds the deals of enough ancho
 with it. A batch plans fewer runs than that, so slow and absent workers can skip theirs, and some remain for takeovers.
 
 A slice *waits* if it has no run, or if all its runs are overdue. It goes to the timely worker that would finish it
-first, by its runs in all attempts of the lane and its speed (`LeaderPool`). While further batches wait for
-admission, the large ones of a lane start in turn. If they started together they would end together, and the links
-would idle through their successors' prologues (journal/slice-scheduling.md).
+first, by its runs in all attempts of the lane, those of its site, and its speed (`LeaderPool`). While further
+batches wait for admission, the large ones of a lane start in turn. If they started together they would end
+together, and the links would idle through their successors' prologues (journal/slice-scheduling.md).
 
     The run's leader            Overdue in a busy group       Overdue in an idle group
     has left the attempt        at once                       at once
@@ -19,7 +19,9 @@ would idle through their successors' prologues (journal/slice-scheduling.md).
     run's time
 
 The last two rules apply only if the leaders can be the cause: see `_can_judge_timely_leaders`.
-A further run costs a busy group as much as it gains, so there it only keeps a batch from holding its memory for long.
+A further run costs a busy group as much as it gains, so there it only keeps a batch from holding its memory for long,
+and of two advancing runs only the one that is ahead continues. On saturated links, all windows and timeouts grow with
+the duration of the healthy leaders' steps (journal/site-rates.md).
 The agreement ends with a selection of one run per slice whose results one responsive quorum holds.
 """
 
@@ -28,9 +30,11 @@ import functools
 import math
 import operator
 import statistics
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.runtime.arbiter import ReceiptTable
@@ -115,10 +119,18 @@ class _Run:
     is_finished: bool = False
     last_pause_time: float = -math.inf
     """When the leader last lacked a heartbeat."""
+    is_slow: bool = False
+    """Whether a further run started although this one's leader was timely."""
+    is_redundant: bool = False
+    """Whether it was cancelled because another unfinished run was ahead."""
 
     @property
     def grace_seconds(self) -> float:
         return min(GRACE_FRACTION * (self.history[-1][0] - self.history[0][0]), MAXIMUM_GRACE_SECONDS)
+
+    @property
+    def last_step_seconds(self) -> float:
+        return self.history[-1][0] - self.history[-2:][0][0]
 
     def count_steps_since(self, time: float) -> int:
         return self.reported_step - self.history[max(bisect.bisect(self.history, (time, 0)) - 1, 0)][1]
@@ -142,7 +154,7 @@ class SliceAgreement:
         self._step_counts: dict[int, tuple[int, int]] = {}
         self._silent_followers: dict[int, int] = {}
         self._input_holders = 0
-        self._judges_timely_leaders = True
+        self._judges_timely_leaders, self._timeout_factor, self._departed = True, 1.0, 0
         self._interval_start, self._interval_leaders = -math.inf, 0
         """Of the current measurement of speeds: its start, and the workers that have been timely since."""
         self._run_durations: list[float] = []
@@ -168,7 +180,7 @@ class SliceAgreement:
             self._runs[run_id].reported_step = step
 
     def decide(self, now: float, responsive: int) -> Decision | None:
-        cancelled_runs = self._update_runs(now, responsive)
+        cancelled_runs = self._update_runs(now, responsive) + self._cancel_redundant_runs(now)
         best_ids = [self._find_best_run(runs, responsive) for runs in self._slices]
         holders = [0 if run_id is None else self._results.masks[run_id] for run_id in best_ids]
         common_holders = functools.reduce(operator.and_, holders, responsive)
@@ -177,6 +189,7 @@ class SliceAgreement:
         if is_complete and not separated:
             self._load.clear()
             return RunSelection(self._step, tuple(run_id or 0 for run_id in best_ids))
+        self._measure_step_seconds()
         self._publish_runs(now)
         self._measure_speeds(now)
         agreed_epochs = self._agree_on_epoch(responsive)
@@ -184,16 +197,22 @@ class SliceAgreement:
         if None in best_ids:
             waiting = self._list_waiting_slices(now) if has_quorum else []
         else:
-            is_late = has_quorum and now > self._last_result_time + RESULT_TIMEOUT_SECONDS
+            is_late = has_quorum and now > self._last_result_time + self._timeout_factor * RESULT_TIMEOUT_SECONDS
             repeatable = [index for index in separated if self._needs_run(self._slices[index], now, True, math.inf)]
             waiting = (repeatable or self._list_lost_slices(now, holders, responsive)) if is_late else []
         arrived = (common_holders if separated else responsive) & self._input_holders
         leaders = arrived & self._load.timely or arrived
         started_runs = self._start_runs(now, waiting, leaders)
         opened_epochs = self._open_epoch(waiting[len(started_runs) :], leaders, responsive & self._load.timely)
-        if opened_epochs or agreed_epochs or started_runs or cancelled_runs:
-            return RunSchedule(self._step, opened_epochs, agreed_epochs, started_runs, cancelled_runs)
-        return None
+        return self._complete_schedule(
+            RunSchedule(self._step, opened_epochs, agreed_epochs, started_runs, cancelled_runs)
+        )
+
+    def _complete_schedule(self, schedule: RunSchedule) -> RunSchedule | None:
+        """Add the newly departed positions. Return None if nothing has changed."""
+        departed, self._departed = self._load.departed & ~self._departed, self._load.departed
+        schedule = replace(schedule, departed_positions=tuple(iterate_mask(departed)))
+        return None if schedule == RunSchedule(self._step, {}, {}, {}, ()) else schedule
 
     def _update_runs(self, now: float, responsive: int) -> tuple[int, ...]:
         """Record the reported progress. Cancel and return the runs of slices whose result a quorum holds."""
@@ -219,11 +238,41 @@ class SliceAgreement:
                             self._load.pool.record_slow_leader(run.leader, now)
         return tuple(cancelled)
 
+    def _is_idle(self) -> bool:
+        return self._load.pool.is_idle(self._load.timely, self._group.size / 2)
+
+    def _cancel_redundant_runs(self, now: float) -> tuple[int, ...]:
+        """In a busy group, cancel and return the second run of each slice or its first, once the other is ahead.
+
+        A cancelled run has used its pads, so a slice gives up only one, and only while pads remain for another.
+        """
+        cancelled = []
+        for runs in self._slices if any(self._free_leaders) else ():
+            if len(runs) == 2 and all(run.is_active for run in runs):
+                ahead, behind = sorted(runs, key=lambda run: -run.reported_step)
+                has_advanced = ahead.history[-1][0] == now and ahead.reported_step > behind.reported_step
+                if has_advanced and not ahead.is_slow and self._load.timely >> ahead.leader & 1 and not self._is_idle():
+                    behind.is_active, behind.is_redundant = False, True
+                    cancelled.append(behind.run_id)
+                    if behind.is_slow:
+                        self._load.pool.record_slow_leader(behind.leader, now)
+        return tuple(cancelled)
+
     def _find_best_run(self, runs: list[_Run], responsive: int) -> int | None:
         if len(runs) == 1:
             return runs[0].run_id if runs[0].is_finished else None
         run_ids = [run.run_id for run in runs if run.is_finished]
         return max(run_ids, key=lambda run_id: self._results.count_holders(run_id, responsive), default=None)
+
+    def _measure_step_seconds(self) -> None:
+        """Take the longest latest step without the S slowest leaders, or the mean step of a median finished run."""
+        durations = defaultdict[int, float](float)
+        for run in self._runs.values():
+            if run.is_active:
+                durations[run.leader] = max(durations[run.leader], run.last_step_seconds)
+        mean_seconds = statistics.median(self._run_durations or [0.0]) / self._step_count
+        self._load.step_seconds = max([mean_seconds, *sorted(durations.values())[::-1][self._group.fault_threshold :]])
+        self._timeout_factor = self._load.pool.get_timeout_factor()
 
     def _publish_runs(self, now: float) -> None:
         load = self._load
@@ -234,12 +283,12 @@ class SliceAgreement:
         load.is_advancing, steps = False, []
         for run in self._runs.values():
             if run.is_active:
-                is_blocked = now > run.history[-1][0] + IDLE_WINDOW_SECONDS
+                is_blocked = now > run.history[-1][0] + self._timeout_factor * IDLE_WINDOW_SECONDS
                 load.run_weights[run.leader] += BLOCKED_RUN_WEIGHT if is_blocked else 1
                 if not load.timely >> run.leader & 1:
                     run.last_pause_time = now
                 load.is_advancing |= not is_blocked
-                if now < run.history[-1][0] + STAGGER_TIMEOUT_SECONDS:
+                if now < run.history[-1][0] + self._timeout_factor * STAGGER_TIMEOUT_SECONDS:
                     steps.append(run.reported_step)
         load.is_starting = (
             len(steps) >= self._group.size / 2 and statistics.median(steps) < STAGGER_FRACTION * self._step_count
@@ -286,23 +335,29 @@ class SliceAgreement:
         self._load.spare_epoch_count = max(spare_count, 0)
         self._deals, self._reported_deals = ReceiptTable(group.quorum), Counter()
         arrivals = [each for each in range(group.size) if each not in self._reported_results]
-        latest_first = sorted([*arrivals, *reversed(self._reported_results)], key=lambda each: running >> each & 1)
+        latest_first = sorted(
+            [*arrivals, *reversed(self._reported_results)],
+            key=lambda each: (self._load.departed >> each & 1, running >> each & 1),
+        )
         return {epoch: tuple(latest_first[: group.privacy_threshold])}
 
     def _is_overdue(self, run: _Run, now: float, is_idle: bool, median_seconds: float) -> bool:
         if not run.is_active or not self._load.live >> run.leader & 1:
             return True
+        short_window_seconds, long_window_seconds, stall_seconds = (
+            self._timeout_factor * each for each in (IDLE_WINDOW_SECONDS, BUSY_WINDOW_SECONDS, STALL_SECONDS)
+        )
         if not self._load.timely >> run.leader & 1:
-            timeout_seconds = run.grace_seconds if is_idle else max(2 * run.grace_seconds, BUSY_WINDOW_SECONDS)
+            timeout_seconds = run.grace_seconds if is_idle else max(2 * run.grace_seconds, long_window_seconds)
             return now >= run.history[-1][0] + timeout_seconds
-        window_seconds = IDLE_WINDOW_SECONDS if is_idle else BUSY_WINDOW_SECONDS
+        window_seconds = short_window_seconds if is_idle else long_window_seconds
         if not self._judges_timely_leaders or now < run.history[0][0] + window_seconds:
             return False
         if not run.count_steps_since(now - window_seconds):
-            return now > max(run.history[-1][0], run.last_pause_time) + STALL_SECONDS
-        if now > run.history[-1][0] + IDLE_WINDOW_SECONDS or run.history[-1][0] > run.history[-2][0] + STALL_SECONDS:
+            return now > max(run.history[-1][0], run.last_pause_time) + stall_seconds
+        if now > run.history[-1][0] + short_window_seconds or run.history[-1][0] > run.history[-2][0] + stall_seconds:
             return False  # The rate of a window with a pause says nothing about the time after it.
-        windows = IDLE_WINDOW_SECONDS, window_seconds, max(window_seconds, run.grace_seconds)
+        windows = short_window_seconds, window_seconds, max(window_seconds, run.grace_seconds)
         rate = max(run.count_steps_since(now - seconds) / seconds for seconds in windows)
         factor = IDLE_RUN_FACTOR if is_idle else BUSY_RUN_FACTOR
         is_old = now > run.history[0][0] + factor * median_seconds / 2
@@ -310,7 +365,7 @@ class SliceAgreement:
 
     def _needs_run(self, runs: list[_Run], now: float, is_idle: bool, median_seconds: float) -> bool:
         """Of S + 1 leaders, one is up. One more run makes up for lost frames."""
-        is_below_limit = len(runs) < self._group.fault_threshold + 2
+        is_below_limit = sum(not run.is_redundant for run in runs) < self._group.fault_threshold + 2
         return is_below_limit and all(self._is_overdue(run, now, is_idle, median_seconds) for run in runs)
 
     def _can_judge_timely_leaders(self) -> bool:
@@ -324,14 +379,14 @@ class SliceAgreement:
         return len({run.leader for run in runs if not run.reported_step}) <= fault_count + 1
 
     def _list_waiting_slices(self, now: float) -> list[int]:
-        is_idle = self._load.pool.is_idle(self._load.timely, self._group.size / 2)
+        is_idle = self._is_idle()
         self._judges_timely_leaders = self._can_judge_timely_leaders()
         median_seconds = statistics.median(self._run_durations or [math.inf])
         exempt_leaders = 0 if self._judges_timely_leaders else self._load.timely & self._load.live
         return [
             index
             for index, runs in enumerate(self._slices)
-            if not (runs and (runs[-1].is_finished or exempt_leaders >> runs[-1].leader & 1))
+            if not (runs and (runs[-1].is_finished or (runs[-1].is_active and exempt_leaders >> runs[-1].leader & 1)))
             and not any(run.is_finished for run in runs)
             and self._needs_run(runs, now, is_idle, median_seconds)
         ]
@@ -351,7 +406,7 @@ class SliceAgreement:
 
         Their link has probably failed. A selection would lose both its ends, and leave no margin for another link.
         """
-        if now > self._last_result_time + 2 * RESULT_TIMEOUT_SECONDS:
+        if now > self._last_result_time + 2 * self._timeout_factor * RESULT_TIMEOUT_SECONDS:
             return []
         runs = {index: self._runs[run_id] for index, run_id in enumerate(run_ids) if run_id is not None}
         runs = {index: run for index, run in runs.items() if (excluded & self._load.timely) >> run.leader & 1}
@@ -366,13 +421,30 @@ class SliceAgreement:
             )
         ]
 
-    def _rank_leader(self, position: int, weight: float) -> float:
+    def _rank_leader(self, position: int, weight: float, site_excess: float) -> float:
         """Return the relative duration of a further run. A slice waits for a full worker rather than use a slow one.
 
-        The speed is squared because following takes a fixed part of each link. Idle workers tie, so `offset` decides.
+        The speed is squared because following takes a fixed part of each link. Idle workers tie, so their sites
+        decide, and then `offset`. `site_excess` is the runs per member by which the site exceeds the least loaded one.
         """
         speed = self._load.pool.get_speed(position) if _has_capacity(weight) else 1.0
-        return (weight + 2) / speed**2 if weight or speed < SLOW_SPEED else 0.0
+        return (weight + site_excess + 2) / speed**2 if weight or speed < SLOW_SPEED else site_excess
+
+    def _choose_leader(self, candidates: int, weights: dict[int, float]) -> int | None:
+        """Return the best of the bitmask `candidates`, or None if it has no capacity."""
+        load, positions = self._load, list(iterate_mask(candidates))
+        if not positions:
+            return None
+        site_loads = load.pool.compute_site_loads()
+        least_load = min(site_loads[each] for each in positions)
+        leader = min(
+            positions,
+            key=lambda each: (
+                self._rank_leader(each, weights[each], site_loads[each] - least_load),
+                (each - load.offset) % self._group.size,
+            ),
+        )
+        return leader if _has_capacity(weights[leader]) else None
 
     def _start_runs(self, now: float, waiting: list[int], leaders: int) -> dict[int, int]:
         load, size, started = self._load, self._group.size, {}
@@ -389,18 +461,15 @@ class SliceAgreement:
             candidates = leaders & functools.reduce(operator.or_, free_leaders.values(), 0)
             candidates &= ~build_mask(run.leader for run in self._slices[index] if run.is_active)
             candidates = candidates & ~slow_leaders or candidates
-            ranks = [
-                (self._rank_leader(each, weights[each]), (each - load.offset) % size, each)
-                for each in iterate_mask(candidates & ~reserved)
-            ]
-            if not ranks or not _has_capacity(weights[leader := min(ranks)[2]]):
+            if (leader := self._choose_leader(candidates & ~reserved, weights)) is None:
                 load.awaited_leaders = candidates
                 break
             epoch = next(epoch for epoch, free in free_leaders.items() if free >> leader & 1)
             self._free_leaders[epoch] ^= 1 << leader
             run = self._runs[epoch * size + leader] = _Run(epoch * size + leader, leader, [(now, 0)])
-            if self._slices[index]:
+            for earlier in self._slices[index]:
                 load.takeover_time = now
+                earlier.is_slow |= bool(earlier.is_active and load.timely >> earlier.leader & 1)
             self._slices[index].append(run)
             started[run.run_id] = index
             weights[leader] += 1

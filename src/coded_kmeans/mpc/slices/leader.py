@@ -4,7 +4,7 @@ What a leader decodes is uniform only for a coalition that includes no further v
 a digest of it may reach another worker, the coordinator or a log (leak). A follower gets the digest of its own share.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Sequence, Set
 
 import numpy as np
 
@@ -116,6 +116,10 @@ class Leader:
     def has_quorum(self) -> bool:
         return len(self._replies[self.step]) >= self._quorum
 
+    def remove_followers(self, positions: Set[int]) -> None:
+        """Give `positions` no further frame, and so no seeds. At most S may ever be removed."""
+        self._followers = [each for each in self._followers if each not in positions]
+
     def start(self) -> Frames:
         return Frames(0, REQUEST, [(position, b"") for position in self._followers])
 
@@ -150,7 +154,8 @@ class Leader:
         """Return the T followers that have been silent the longest, and then those that replied last."""
         replies = self._replies[self.step]
         absent = sorted(self.list_absent_followers(), key=self._replied_steps.__getitem__)
-        latest_first = [each for each in (*absent, *reversed(replies)) if each != self._position]
+        others = set(self._followers) - {self._position}
+        latest_first = [each for each in (*absent, *reversed(replies)) if each in others]
         return tuple(sorted(latest_first[: self._group.privacy_threshold]))
 
     def advance(self, messages: Sequence[Payload], seeded_positions: Points) -> list[Frames]:

@@ -40,18 +40,15 @@ class OwnSliceAgreement(SingleEpochAgreement):
         self._update_runs(now, responsive)
         finished = build_mask(run.leader for run in self._runs.values() if run.is_finished)
         awaited = load.live & build_mask(range(self._group.size)) & ~finished
-        if finished.bit_count() >= self._group.quorum and (
-            not awaited or getattr(load, "stall_fraction", 0) > MAXIMUM_STALL_FRACTION
-        ):
+        if finished.bit_count() >= self._group.quorum and (not awaited or load.stall_fraction > MAXIMUM_STALL_FRACTION):
             load.clear()
             return RunSelection(self._step, tuple(iterate_mask(finished)))
+        self._measure_step_seconds()
         self._publish_runs(now)
         agreed_epochs = self._agree_on_epoch(responsive)
         started_runs = self._start_own_runs(now, awaited & responsive) if self._free_leaders else {}
         opened_epochs = self._open_epoch([], responsive, responsive & load.timely)
-        if opened_epochs or agreed_epochs or started_runs:
-            return RunSchedule(self._step, opened_epochs, agreed_epochs, started_runs, ())
-        return None
+        return self._complete_schedule(RunSchedule(self._step, opened_epochs, agreed_epochs, started_runs, ()))
 
     def _start_own_runs(self, now: float, workers: int) -> dict[int, int]:
         load, started = self._load, {}

@@ -53,6 +53,8 @@ class RunSchedule(Decision, frozen=True):
     started_runs: dict[int, int]
     """The slice index of each run id."""
     cancelled_runs: tuple[int, ...]
+    departed_positions: tuple[int, ...] = ()
+    """They have left the attempt, and get nothing more."""
 
 
 class RunSelection(Decision, frozen=True):

@@ -230,6 +230,7 @@ class _Runner:
 
     def _apply_schedule(self, schedule: RunSchedule) -> None:
         session = self._session
+        session.departed_positions.update(schedule.departed_positions)
         for index, late_positions in schedule.opened_epochs.items():
             if index in self._epochs:
                 raise RuntimeError(f"epoch {index} was opened twice")
@@ -278,10 +279,12 @@ class _Runner:
     async def _lead_run(self, run_id: int) -> None:
         session, exchanges = self._session, self._program.exchanges
         leader, has_quorum = self._leaders[run_id] = Leader(session.group, session.position, exchanges), asyncio.Event()
+        leader.remove_followers(session.departed_positions)
         self._send_frames(run_id, leader.start())
         memory = LeaderMemory(session, self._inputs.load_retained(self._shares or {}))
         for step, exchange in enumerate(map(memory.bind_exchange, exchanges)):
             await has_quorum.wait()
+            leader.remove_followers(session.departed_positions)
             seeded_positions = leader.choose_seeded_positions()
             create_seeds = functools.partial(self._create_seeds, run_id, step, seeded_positions)
             hops = leader.advance(
