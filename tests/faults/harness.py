@@ -233,6 +233,15 @@ class FaultRun:
             for index in indexes:
                 self._stopped_handles.pop((kind, index), None)
 
+    def signal_engines(self, worker_indexes, signal_number):
+        """Return the engines that got the signal. Each of the workers has at least one."""
+        workers = self._get_handles(f"{signal_number.name} to the engines of", "workers", worker_indexes)
+        wait_until(lambda: all(worker.children() for worker in workers), TIMEOUT_SECONDS)
+        engines = [engine for worker in workers for engine in worker.children()]
+        for engine in engines:
+            engine.send_signal(signal_number)
+        return engines
+
     def kill_all_processes(self):
         self.kill_processes(**{kind: range(len(each)) for kind, each in self.cluster.get_processes().items()})
 

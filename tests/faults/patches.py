@@ -10,6 +10,8 @@ import sys
 import time
 from pathlib import Path
 
+import psutil
+
 from coded_kmeans.api.control import InventoryChange
 from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
 from coded_kmeans.api.requests import Segment
@@ -23,6 +25,7 @@ from coded_kmeans.coordinator.handlers import uploads
 from coded_kmeans.coordinator.handlers.requests import RequestHandler
 from coded_kmeans.coordinator.maintenance import validation
 from coded_kmeans.coordinator.maintenance.jobs import JobMaintenance
+from coded_kmeans.coordinator.scheduling import group_memory
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.service import Coordinator
 from coded_kmeans.coordinator.state import lifecycle
@@ -43,6 +46,7 @@ from coded_kmeans.mpc.slices.messages import HEADER, REPLY, RunSchedule, RunSele
 from coded_kmeans.net.mesh import Mesh
 from coded_kmeans.net.rpc import _RpcServer
 from coded_kmeans.planning import programs
+from coded_kmeans.worker import main as worker_main
 from coded_kmeans.worker import requests as worker_requests
 from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.router import FrameRouter
@@ -82,7 +86,8 @@ def wrap_attribute(set_attribute, owner, name):
 
 def get_control_path(file_name):
     """Return the path of a file beside this process's configuration, through which the harness controls a fault."""
-    return Path(sys.argv[1]).with_name(file_name)
+    is_engine = "coded_kmeans.worker.engine_process" in sys.orig_argv
+    return Path(psutil.Process().parent().cmdline()[-1] if is_engine else sys.argv[1]).with_name(file_name)
 
 
 def record_fault_event(event):
@@ -171,6 +176,12 @@ def record_mask_uses(set_attribute):
             with get_control_path(MASK_LOG_FILE_NAME).open("a") as file:
                 print(attempt.plan.attempt_id.hex(), *masks, file=file)
         original(attempt, tag, messages, stage)
+
+
+def use_engines(set_attribute):
+    """Run every sliced attempt in an engine, whatever its size and the worker's resources."""
+    set_attribute(worker_main, "choose_engine_count", lambda *_: 1)
+    set_attribute(group_memory, "MINIMUM_ENGINE_ATTEMPT_BYTES", 0)
 
 
 def replay_frames(set_attribute):
@@ -443,6 +454,7 @@ PATCHES = {
         skew_clock,
         corrupt_values,
         record_mask_uses,
+        use_engines,
         replay_frames,
         use_many_slices,
         stop_in_role,

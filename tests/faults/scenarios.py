@@ -2,10 +2,12 @@
 
 import functools
 import shutil
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from tests.cli.support import wait_until
 from tests.faults.harness import (
     CHECKED_GROUP_SIZE,
     FAULT_THRESHOLD,
@@ -14,6 +16,7 @@ from tests.faults.harness import (
     RETENTION_SECONDS,
     ROW_COUNT,
     STAGES,
+    TIMEOUT_SECONDS,
     Scenario,
     count_slice_events,
     is_successful,
@@ -355,6 +358,16 @@ def interrupt_jobs_with_masks(run):
     run.require_progress()
 
 
+def interrupt_engines(run):
+    """The engines of S workers per group are killed and then hang. The kernel also uses SIGKILL without memory."""
+    run.wait_for_running_job()
+    run.signal_engines(run.choose_workers(), signal.SIGKILL)
+    run.require_progress()
+    hung_engines = run.signal_engines(run.choose_workers(), signal.SIGSTOP)
+    run.require_progress()
+    wait_until(lambda: not any(engine.is_running() for engine in hung_engines), TIMEOUT_SECONDS)
+
+
 def keep_paused(run, worker_index):
     pass
 
@@ -473,6 +486,7 @@ SCENARIOS = {
             (interrupt_jobs_with_masks, JOBS_WITH_MASKS, ("corrupt_values", "record_mask_uses")),
         )
     },
+    "interrupt_engines": Scenario(interrupt_engines, LONG_JOB, ("use_engines",)),
     "interrupt_slice_roles": Scenario(
         interrupt_roles,
         LONG_JOB,
@@ -497,6 +511,9 @@ SOAK_SCENARIOS = SCENARIOS | {
         ("stop_in_role", "isolate_from_peers"),
         CHECKED_GROUP_SIZE,
     ),
+    "interrupt_engines_with_masks": Scenario(
+        interrupt_engines, JOBS_WITH_MASKS, ("use_engines", "record_mask_uses"), CHECKED_GROUP_SIZE
+    ),
     "interrupt_early_batches": Scenario(interrupt_early_batches, LONG_JOB, ("delay_updates",), CHECKED_GROUP_SIZE),
 }
-"""The test suite has the faults of the last two only in the simulation, which is faster."""
+"""The test suite has the faults of the last three only in the simulation, which is faster."""
