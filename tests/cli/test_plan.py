@@ -35,7 +35,7 @@ def test_plan_matches_the_upload_and_updates_of_a_run_that_it_was_not_fitted_to(
 def full_size_run():
     """Return the measurements of 600 million rows on 300 machines, and today's prediction for that job."""
     report = json.loads(REPORT_PATH.with_name("300-machines-slices.json").read_text())
-    return report, predict(report["plan_arguments"])
+    return report, predict(f"{report['plan_arguments']} --engines 0")
 
 
 def test_plan_bounds_the_peak_memory_of_the_full_size_run(full_size_run):
@@ -114,14 +114,25 @@ def test_masks_meet_the_traffic_targets_and_follow_the_disk_budget():
 
 def test_ten_gigabit_links_leave_the_event_loop_or_the_cpu_as_the_limit():
     night = f"--rows 300000000 --iterations 20 {LARGE_GROUP} --hop-milliseconds 2"
-    assert predict(night)["ten_gigabit_bottleneck"] == "event_loop"
-    night += " --loop-seconds-per-gigabyte 1 --loop-microseconds-per-frame 20"
+    assert predict(f"{night} --engines 0")["ten_gigabit_bottleneck"] == "event_loop"
+    night += " --engines 0 --loop-seconds-per-gigabyte 1 --loop-microseconds-per-frame 20"
     two, four = (predict(f"{night} --worker-cores {count}") for count in (2, 4))
     explicit = predict(f"{night} --worker-megabytes-per-second 1175 --network-core-seconds-per-gigabyte 1")
     assert (four["bottleneck"], two["bottleneck"], two["ten_gigabit_bottleneck"]) == ("link", "cpu", "cpu")
     assert explicit["paused_job_seconds"] == pytest.approx(four["ten_gigabit_paused_job_seconds"])
     assert four["paused_job_seconds"] / 3 < explicit["paused_job_seconds"] < four["paused_job_seconds"] / 1.5
     assert two["ten_gigabit_paused_job_seconds"] > 1.5 * four["ten_gigabit_paused_job_seconds"]
+
+
+def test_engines_follow_the_cores_and_the_budget_and_divide_the_time_of_the_event_loop():
+    night = f"--rows 300000000 --iterations 20 {LARGE_GROUP} --hop-milliseconds 2 --worker-cores 16"
+    single, small, large = (
+        predict(f"{night} {options}") for options in ("--engines 0", "--worker-memory 5120", "--worker-memory 20480")
+    )
+    assert [each["engine_count"] for each in (single, small, large)] == [0, 4, 16]
+    assert large["batches_per_group"] % 16 == 0 and large["peak_worker_bytes"] <= 20480 * 2**20
+    key = "ten_gigabit_paused_job_seconds"
+    assert large[key] < small[key] < single[key] / 2
 
 
 def test_traffic_within_an_operator_is_not_counted():

@@ -13,6 +13,7 @@ from coded_kmeans.cluster.inventory import Inventory
 from coded_kmeans.coordinator.handlers.replacement import assign_spare
 from coded_kmeans.coordinator.state.catalog import Placement
 from coded_kmeans.errors import InvalidInputError, RefusedError
+from coded_kmeans.worker import main as worker_main
 
 
 def create_cluster(tmp_path, hosts, **options):
@@ -113,3 +114,19 @@ def test_replacement_counts_current_and_former_members():
     with pytest.raises(RefusedError, match="current or former workers in group 0"):
         replace_worker(placement, 1)
     assert replace_worker(placement, 4).groups[1] == (8, 5, 6, 7)
+
+
+@pytest.mark.parametrize(
+    ("budget_bytes", "host_gibibytes", "expected"),
+    [(None, 40, (12 * 2**30, 8)), (None, 6, (5 * 2**29, 2)), (2**32, 40, (2**32, 3))],
+)
+def test_workers_of_a_host_divide_its_memory_unless_a_budget_is_given(
+    tmp_path, monkeypatch, budget_bytes, host_gibibytes, expected
+):
+    hosts = [{"workers": 2}, {}, {}, {}, {}]
+    cluster = create_cluster(tmp_path, hosts, privacy_threshold=2, worker_memory_budget_bytes=budget_bytes)
+    monkeypatch.setattr(worker_main, "count_usable_memory_bytes", lambda: host_gibibytes * 2**30)
+    monkeypatch.setattr(worker_main, "count_usable_cores", lambda: 16)
+    config_path = next((tmp_path / "cluster/hosts/127.0.0.2").glob("workers/*/config.toml"))
+    cluster, engine_count = worker_main._apply_host_resources(config_path, cluster)
+    assert (cluster.worker_memory_budget_bytes, engine_count) == expected

@@ -16,7 +16,7 @@ from coded_kmeans.planning.sizing import choose_batch_block_limit, choose_segmen
 
 
 @functools.cache
-def plan_job(group_size, cluster_count, row_count, block_limit=None):
+def plan_job(group_size, cluster_count, row_count, block_limit=None, lane_count=0):
     cluster = ClusterConfig(
         cluster_id="test",
         privacy_threshold=group_size // 10,
@@ -36,7 +36,7 @@ def plan_job(group_size, cluster_count, row_count, block_limit=None):
     )
     layout = ShareLayout(cluster.group, parameters)
     block_limit = block_limit or choose_batch_block_limit(cluster, parameters)
-    return plan_masks(cluster, layout, block_limit, choose_segment_block_count(layout, block_limit))
+    return plan_masks(cluster, layout, block_limit, choose_segment_block_count(layout, block_limit), lane_count)
 
 
 def count_objects(plan, random):
@@ -65,6 +65,13 @@ def test_default_batches_use_95_percent_of_the_prepared_objects(group_size, mill
 )
 def test_prepared_objects_suffice_for_batches_of_any_size(group_size, cluster_count, row_count, block_limit, random):
     prepared_count, used_count = count_objects(plan_job(group_size, cluster_count, row_count, block_limit), random)
+    assert used_count <= prepared_count
+
+
+@settings(deadline=None, max_examples=60, derandomize=True)
+@given(st.integers(10**5, 10**7), st.integers(200, 6000), st.integers(2, 8), st.randoms(use_true_random=True))
+def test_prepared_objects_suffice_for_batches_that_fill_the_lanes(row_count, block_limit, lane_count, random):
+    prepared_count, used_count = count_objects(plan_job(30, 64, row_count, block_limit, lane_count), random)
     assert used_count <= prepared_count
 
 

@@ -1,3 +1,5 @@
+import itertools
+
 import pytest
 
 from coded_kmeans.api.config import ClusterConfig
@@ -51,3 +53,9 @@ def test_concurrent_batches_fit_the_budget_with_spare_epochs_and_lookahead_pads(
 
 def test_batch_of_the_run_on_150_machines_keeps_its_size():
     assert sizing.choose_batch_block_limit(create_cluster(150, 12288), PARAMETERS) == 151_680
+
+
+def test_batch_size_has_no_step_of_a_factor_of_two():
+    """The rotation code fills an epoch of 150 workers only with multiples of 7.9 million rows."""
+    limits = [sizing.choose_batch_block_limit(create_cluster(150, each), PARAMETERS) for each in range(4096, 6145, 256)]
+    assert limits == sorted(limits) and max(larger / smaller for smaller, larger in itertools.pairwise(limits)) < 1.3

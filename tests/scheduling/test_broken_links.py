@@ -12,7 +12,9 @@ def test_other_end_of_a_link_is_omitted_after_a_stall():
     async def stall_twice():
         workers, missing_peers = list(range(6)), {1: 5, 5: 1}
         masks = {index: build_mask(set(workers) - {index, missing_peers.get(index)}) for index in workers}
-        heartbeats = {index: mock.Mock(connected_peers=encode_mask(mask)) for index, mask in masks.items()}
+        heartbeats = {
+            index: mock.Mock(connected_peers=encode_mask(mask), missing_lane_peers=b"") for index, mask in masks.items()
+        }
         links = BrokenLinks(mock.Mock(links={index: mock.Mock(heartbeat=each) for index, each in heartbeats.items()}))
         omissions = [set()]
         for _ in range(2):

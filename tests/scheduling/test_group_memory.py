@@ -129,6 +129,7 @@ def test_retries_without_masks_wait_for_memory_and_starve_no_validation(monkeypa
         context.suspects.excluded_workers = set()
         context.count_lanes.return_value = 0
         context.view.coordinators = {}
+        context.get_budgeted_cluster.return_value = context.cluster
         driver = GroupDriver(context, 0, {"lease": 1})
         driver._tasks, driver._faults.handle_failure = asyncio.get_running_loop(), count_failure
         driver._masks.add_masks = lambda *_: (tasks["masks"], set())

@@ -40,6 +40,7 @@ def test_each_kind_gets_slots_and_a_validation_without_its_inputs_gets_none(monk
         context.registry.location_masks = {"rows": 0b111111, "staged": 0b11111, "missing": 0b1111}
         context.cluster.batch_budget_bytes = context.cluster.worker_memory_budget_bytes = 2**30
         context.count_lanes.return_value, context.view.coordinators = 0, {}
+        context.get_budgeted_cluster.return_value = context.cluster
         driver = GroupDriver(context, 0, {"lease": 1})
         driver._tasks = asyncio.get_running_loop()
         for name in arrival_order:

@@ -4,14 +4,24 @@ import asyncio
 import dataclasses
 from collections import Counter
 from random import Random
+from unittest import mock
 
 import pytest
+from msgspec import structs
 
 from coded_kmeans.api.tasks import AssignTask, SlicedTask
+from coded_kmeans.coordinator.handlers import creation
+from coded_kmeans.coordinator.scheduling.attempt_state import Success
+from coded_kmeans.coordinator.scheduling.broken_links import BrokenLinks
+from coded_kmeans.coordinator.scheduling.group_memory import GroupMemory
+from coded_kmeans.errors import UnavailableError
 from coded_kmeans.worker.attempt import WorkerAttempt
+from coded_kmeans.worker.engine import MISSING_PEER_SECONDS
 from coded_kmeans.worker.engine_supervisor import EngineSupervisor
 from coded_kmeans.worker.pair_keys import PairKeys
 from coded_kmeans.worker.service import Worker
+from tests.masks.test_simulation import WORKER_COUNT, MaskedRun, create_scenario
+from tests.simulation.network import SimulatedNetwork
 from tests.simulation.runner import run_scenario
 from tests.simulation.scenario import (
     FIRST_CHECKED_SEED,
@@ -21,6 +31,7 @@ from tests.simulation.scenario import (
     Fault,
     draw_scenario,
 )
+from tests.simulation.test_disk_faults import run_script
 
 ENGINE_COUNTS = (2,), (3, 2, 3, 3), (2, 2, 2, 2, 2, 0), (1, 3, 3, 3, 3, 3, 3)
 MASK_SEED = FIRST_MASK_SEED + 1
@@ -150,3 +161,54 @@ def test_engines_enforce_revocations(monkeypatch):
     assert count_connections_to_revoked_worker() == 0
     monkeypatch.setattr(EngineSupervisor, "add_revocations", lambda *_: None)
     assert count_connections_to_revoked_worker() > 0
+
+
+def test_link_that_fails_only_outside_lane_0_is_reported_and_avoidable(monkeypatch):
+    """As behind a firewall that drops connections which do not begin with a TLS handshake."""
+
+    async def connect_unless_filtered(network, address, peer, lane=0):
+        if lane and {network.identity.name, peer.name} == {"0", "1"}:
+            raise UnavailableError("connection reset")
+        return await connect(network, address, peer, lane)
+
+    async def run_job(job):
+        await job.upload_rows()
+        await job.finish_job()
+        links = BrokenLinks(job.cluster.coordinators[0].service._context.registry)
+        assert links.has_broken_link([0, 1]) and not links.has_broken_link(range(1, WORKER_COUNT))
+        assert list((await job.admin.get_cluster_status()).quorum_margins) == [1]
+        await asyncio.sleep(MISSING_PEER_SECONDS + 2)
+        assert not links.has_broken_link(range(WORKER_COUNT))
+
+    connect = SimulatedNetwork.connect
+    monkeypatch.setattr(SimulatedNetwork, "connect", connect_unless_filtered)
+    run_script(run_job, engine_counts=(2,))
+
+
+def test_batches_follow_the_lowest_memory_budget_of_the_workers(monkeypatch):
+    def initialize_with_budget(worker, cluster, index, *arguments, **options):
+        initialize(worker, cluster, index, *arguments, **options)
+        worker._cluster = cluster.raise_memory_budget((8 + index) * 2**30)
+
+    def record_admission(memory, cost):
+        budgets.add(memory.budget_bytes)
+        return admits_attempt(memory, cost)
+
+    async def run_job(job):
+        with mock.patch.object(creation, "choose_batch_block_limit", wraps=creation.choose_batch_block_limit) as choose:
+            await job.upload_rows()
+        budgets.add(choose.call_args.args[0].batch_budget_bytes)
+        await job.finish_job()
+
+    initialize, admits_attempt, budgets = Worker.__init__, GroupMemory.admits_attempt, set()
+    monkeypatch.setattr(Worker, "__init__", initialize_with_budget)
+    monkeypatch.setattr(GroupMemory, "admits_attempt", record_admission)
+    run_script(run_job, cluster=structs.replace(create_scenario().cluster, worker_memory_fraction=0.6))
+    assert budgets == {8 * 2**30}
+
+
+def test_batches_with_stored_masks_fill_every_lane():
+    """Both passes have six batches instead of BATCH_COUNT."""
+    run = MaskedRun(dataclasses.replace(create_scenario(iteration_count=1), engine_counts=(3,)))
+    assert not run.violations
+    assert (run.list_batches(True), run.list_batches(False)) == ([Success()] * 2 * 6, [])

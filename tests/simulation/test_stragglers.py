@@ -212,6 +212,7 @@ def test_tasks_that_wait_for_their_inputs_do_not_delay_the_next_batch(monkeypatc
         )
         context.cluster.batch_budget_bytes = context.cluster.worker_memory_budget_bytes = 2**30
         context.count_lanes.return_value = 0
+        context.get_budgeted_cluster.return_value = context.cluster
         driver = group_driver.GroupDriver(context, 0, {"lease": 1})
         driver._tasks = asyncio.get_running_loop()
         for expected_count in (

@@ -37,7 +37,7 @@ def test_lowest_limit_of_any_ancestor_applies(files, tmp_path, monkeypatch):
 
 @pytest.mark.parametrize(
     ("core_count", "gibibytes", "expected"),
-    [(32 / 300, 5, 0), (1.9, 5, 0), (4, 5, 4), (8, 5, 6), (8, 1, 0), (64, 64, 16)],
+    [(32 / 300, 5, 0), (1.9, 5, 0), (4, 5, 4), (8, 5, 4), (8, 10, 8), (8, 2, 0), (64, 64, 16)],
 )
 def test_engine_count_follows_cores_and_memory(core_count, gibibytes, expected):
     assert choose_engine_count(core_count, gibibytes * 2**30) == expected

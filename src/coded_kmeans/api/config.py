@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import Annotated, Any, Literal, TypeVar
+from typing import Annotated, Any, Literal, Self, TypeVar
 
 import msgspec
 
@@ -46,6 +46,8 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
     coordinator_addresses: tuple[str, ...]
     worker_memory_budget_bytes: int = DEFAULT_MEMORY_BUDGET_BYTES
     """Memory for the attempts that one worker runs at a time. It sets the batch size of new jobs."""
+    worker_memory_fraction: Annotated[float, msgspec.Meta(gt=0, le=1)] | None = None
+    """A worker raises its budget to this part of its share of its host's memory. A group uses its members' lowest."""
     worker_operators: tuple[str, ...] = ()
     """The operator of each worker. None may have more than T workers in a group. Empty for a single machine."""
     mask_storage_bytes: Annotated[int, msgspec.Meta(ge=0)] | None = None
@@ -69,6 +71,11 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
         if self.group.surplus_count:
             return budget_bytes
         return max(budget_bytes, min(2 * budget_bytes, NEGLIGIBLE_MEMORY_BYTES))
+
+    def raise_memory_budget(self, budget_bytes: int) -> Self:
+        """Return this configuration with a `worker_memory_budget_bytes` of at least `budget_bytes`."""
+        budget_bytes = max(budget_bytes, self.worker_memory_budget_bytes)
+        return msgspec.structs.replace(self, worker_memory_budget_bytes=budget_bytes)
 
     def get_group(self, surplus_count: int) -> GroupParameters:
         """Return the parameters of a job. Every accepted `surplus_count` leaves T random pads and at least one slot."""

@@ -191,6 +191,10 @@ class Heartbeat(Message, frozen=True):
     """Its disk may hold records whose digests it has not sent, so it does not count as having reported."""
     engine_count: int = 0
     """The engine processes that it runs, or would start for a plan."""
+    memory_budget_bytes: int = 0
+    """At least that of its cluster file."""
+    missing_lane_peers: bytes = b""
+    """The bitmask of the peers that a recent attempt outside lane 0 has needed, and its lane has no connection to."""
     silent_peers: bytes = b""
     """The bitmap of the peers whose connection in some lane is open, but has delivered nothing for about 10 s."""
     link_report: bytes = b""

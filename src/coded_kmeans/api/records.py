@@ -146,6 +146,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """`ended_at` is the time of a recovery, because an earlier release's last commit lacks it."""
     speculative_ranges: tuple[SegmentRange, ...] = ()
     """The batches of the first pass that had finished at the seal. That pass omits their segments from the others."""
+    lane_count: int = 0
+    """The lanes at its creation. With `batch_block_limit`, it fixes the batches for which masks are prepared."""
 
     @property
     def start(self) -> StartKind:

@@ -116,6 +116,7 @@ def initialize_bundles(
         peer_addresses=get_addresses([create_endpoint(host, ETCD_PEER_PORT_OFFSET) for host in inventory.etcd_hosts]),
         public_directory=Path("cluster"),
         default_memory_budget_bytes=DEFAULT_MEMORY_BUDGET_BYTES // max(host.workers for host in inventory.hosts),
+        default_memory_fraction=_WORKER_MEMORY_FRACTION,
         worker_operators=tuple(host.operator_name for host, _ in assignment.workers),
         sites=inventory.list_sites(),
         has_keys=has_keys,

@@ -68,6 +68,8 @@ class Layout:
     public_directory: Path
     """Holds the cluster.toml and ca.crt of the profiles. Relative to the profile directory."""
     default_memory_budget_bytes: int
+    default_memory_fraction: float | None = None
+    """As `ClusterConfig.worker_memory_fraction`, unless a budget is given."""
     worker_operators: tuple[str, ...] = ()
     sites: tuple[Site, ...] = ()
     has_keys: bool = True
@@ -83,7 +85,9 @@ def write_cluster(
     storage: StorageOptions,
 ) -> ClusterConfig:
     settings: dict[str, Any] = {name: value for name, value in storage.items() if value is not None}
-    settings.setdefault("worker_memory_budget_bytes", layout.default_memory_budget_bytes)
+    if "worker_memory_budget_bytes" not in settings:
+        settings["worker_memory_budget_bytes"] = layout.default_memory_budget_bytes
+        settings["worker_memory_fraction"] = layout.default_memory_fraction
     for name, minimum in (("worker_memory_budget_bytes", 1), ("mask_storage_bytes", 0), ("retention_seconds", 0)):
         check_minimum(name, settings.get(name), minimum)
     retention_seconds = settings.pop("retention_seconds", None)

@@ -73,6 +73,15 @@ class Context:
         links = filter(None, map(self.registry.links.get, self.get_members(group_index)))
         return choose_lane_count([link.heartbeat.engine_count for link in links], self.cluster.fault_threshold)
 
+    def get_budgeted_cluster(self, group_index: int | None = None) -> ClusterConfig:
+        """Return `cluster` with the lowest memory budget of the connected members of the group, or of all groups."""
+        if self.cluster.worker_memory_fraction is None:
+            return self.cluster
+        group_indexes = range(self.cluster.group_count) if group_index is None else [group_index]
+        links = (self.registry.links.get(index) for each in group_indexes for index in self.get_members(each))
+        budgets = [link.heartbeat.memory_budget_bytes for link in links if link]
+        return self.cluster.raise_memory_budget(min(budgets, default=0))
+
     def list_usable_workers(self, group_index: int) -> list[int]:
         """Return the members that are responsive and not excluded."""
         responsive = self.registry.get_responsive_workers(self.get_members(group_index))

@@ -24,15 +24,11 @@ def _split_batch(layout: ShareLayout, segments: Sequence[tuple[str, int]], memor
     return _split_batch(layout, segments[:middle], memory_bytes) + _split_batch(layout, segments[middle:], memory_bytes)
 
 
-def plan_batches(
-    cluster: ClusterConfig, job: JobRecord, manifests: Sequence[Manifest], lane_count: int = 0
-) -> tuple[tuple[int, ...], ...]:
+def plan_batches(cluster: ClusterConfig, job: JobRecord, manifests: Sequence[Manifest]) -> tuple[tuple[int, ...], ...]:
     """Return `JobRecord.batch_sizes`. The counts by holder at most double the memory of a full batch."""
     layout, holder_count = job.get_layout(cluster), len({manifest.holder for manifest in manifests})
     rule = choose_release_rule(job.parameters, holder_count, job.parameters.iteration_count)
     memory_bytes = choose_task_memory_bytes(cluster.worker_memory_budget_bytes)
-    if job.parameters.expected_row_count is not None:  # Its masks were counted for the fewest batches.
-        lane_count = 0
 
     def plan_group(group_index: int) -> tuple[int, ...]:
         segments = [
@@ -40,7 +36,7 @@ def plan_batches(
             for manifest in manifests
             for segment in list_group_segments([manifest], group_index)
         ]
-        sizes = choose_batch_sizes([block_count for _, block_count in segments], job.batch_block_limit, lane_count)
+        sizes = choose_batch_sizes([block_count for _, block_count in segments], job.batch_block_limit, job.lane_count)
         if not rule.holder_count:
             return sizes
         ranges = itertools.pairwise(itertools.accumulate(sizes, initial=0))

@@ -6,8 +6,8 @@ from coded_kmeans.net.interface import MAXIMUM_LANE
 
 ENGINE_MEMORY_BYTES = 96 * 2**20
 """For an engine's interpreter, its connections and a leader's steps."""
-MINIMUM_BUDGET_BYTES_PER_ENGINE = 768 * 2**20
-"""Each engine needs a batch of its own, and smaller batches cost more CPU time per row."""
+MINIMUM_BUDGET_BYTES_PER_ENGINE = 1280 * 2**20
+"""Each engine needs a batch of its own. With less, one in a group of 150 sends 4 to 24% more bytes per row."""
 MINIMUM_ENGINE_ATTEMPT_BYTES = 64 * 2**20
 """An attempt that sends less per worker ends about as soon as an engine could start, and stays in lane 0."""
 

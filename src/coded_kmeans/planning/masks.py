@@ -34,6 +34,7 @@ class MaskPlan:
     mask_format: MaskFormat
     batch_block_limit: int
     segment_block_count: int
+    lane_count: int = 0
 
     def count_batch_objects(self, block_count: int) -> int:
         return plan_batch(self.layout.group, self.layout.parameters, block_count, self.mask_format).object_count
@@ -50,14 +51,15 @@ class MaskPlan:
         if missing_block_count:
             count = _bound_pass_objects(self, sum(block_counts) + missing_block_count)
         else:
-            remaining, sizes = iter(block_counts), choose_batch_sizes(list(block_counts), self.batch_block_limit)
+            sizes = choose_batch_sizes(list(block_counts), self.batch_block_limit, self.lane_count)
+            remaining = iter(block_counts)
             count = sum(self.count_batch_objects(sum(itertools.islice(remaining, size))) for size in sizes)
         return count * (self.layout.parameters.iteration_count + 1)
 
 
-def _list_batch_sizes(block_count: int, segment_block_count: int, block_limit: int) -> range:
+def _list_batch_sizes(block_count: int, segment_block_count: int, block_limit: int, lane_count: int) -> range:
     """Return the block counts that a pass's batches can have. Each differs from the mean by less than a segment."""
-    if (batch_count := count_batches(block_count, segment_block_count, block_limit)) == 1:
+    if (batch_count := count_batches(block_count, segment_block_count, block_limit, lane_count)) == 1:
         return range(block_count, block_count + 1)
     smallest_size = max(block_count // batch_count - segment_block_count + 1, 1)
     return range(smallest_size, -(-block_count // batch_count) + segment_block_count)
@@ -66,7 +68,7 @@ def _list_batch_sizes(block_count: int, segment_block_count: int, block_limit: i
 @functools.lru_cache(256)
 def _bound_pass_objects(plan: MaskPlan, block_count: int) -> int:
     """Return a number of objects that suffices wherever the segments end."""
-    limits = plan.segment_block_count, plan.batch_block_limit
+    limits = plan.segment_block_count, plan.batch_block_limit, plan.lane_count
     block_units = plan.mask_format.count_block_units(plan.layout.parameters.cluster_count)
     object_units = plan.mask_format.masks_per_object * plan.mask_format.count_units(plan.layout.group)
     batch_count = count_batches(block_count, *limits)
@@ -77,7 +79,7 @@ def _bound_pass_objects(plan: MaskPlan, block_count: int) -> int:
 
 @functools.lru_cache(64)
 def plan_masks(
-    cluster: ClusterConfig, layout: ShareLayout, batch_block_limit: int, segment_block_count: int
+    cluster: ClusterConfig, layout: ShareLayout, batch_block_limit: int, segment_block_count: int, lane_count: int = 0
 ) -> MaskPlan | None:
     """Return None without `expected_row_count`, for a single cluster, and for scores that leave no guard bit."""
     parameters = layout.parameters
@@ -89,7 +91,7 @@ def plan_masks(
         return None
     block_count = -(-layout.count_blocks(parameters.expected_row_count) // cluster.group_count)
     block_count += int(PADDING_FRACTION * block_count)
-    largest_size = _list_batch_sizes(block_count, segment_block_count, batch_block_limit)[-1]
+    largest_size = _list_batch_sizes(block_count, segment_block_count, batch_block_limit, lane_count)[-1]
     slicing = plan_batch(layout.group, parameters, largest_size)
     least_count = min(-(-MINIMUM_OBJECT_UNITS // slicing.mask_format.count_units(layout.group)), slicing.slice_count)
     count = max(-(-slicing.slice_count // OBJECTS_PER_BATCH), least_count)
@@ -97,4 +99,4 @@ def plan_masks(
     if PREFERS_COMPARISON_MASKS and not cluster.compact_masks:
         mask_format = replace(mask_format, hides_comparisons=fits_comparison_mask(layout.group, parameters.score_bits))
     mask_format = mask_format.add_label_masks(layout.group, parameters.cluster_count, parameters.label_bits)
-    return MaskPlan(layout, mask_format, batch_block_limit, segment_block_count)
+    return MaskPlan(layout, mask_format, batch_block_limit, segment_block_count, lane_count)

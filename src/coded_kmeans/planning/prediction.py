@@ -9,6 +9,7 @@ from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.planning import sizing
+from coded_kmeans.planning.engines import ENGINE_MEMORY_BYTES
 from coded_kmeans.planning.timing import Attempts, Machine, Pauses, Resource, count_bytes, count_paused_workers
 from coded_kmeans.planning.workload import Workload
 
@@ -21,6 +22,7 @@ class Prediction:
 
     group_size: int
     group_count: int
+    engine_count: int
     batches_per_group: int
     batch_row_count: int
     batch_hop_count: int
@@ -110,13 +112,14 @@ class JobAttempts:
         update_bytes = cluster.group_size * sum(cost.sent_bytes for cost in self.update)
         return self.add_attempts(lambda attempts: worker_count * count_bytes(attempts), update_bytes)
 
-    def predict_memory_bytes(self, budget_bytes: int) -> int:
+    def predict_memory_bytes(self, budget_bytes: int, lane_count: int) -> int:
         """Return the peak of the passes and of the preparations. Attempts start while they fit, and one always does."""
-        limit, byte_counts = sizing.compute_attempt_memory_limit(budget_bytes), []
+        limit, byte_counts = sizing.compute_attempt_memory_limit(budget_bytes, lane_count), []
         for attempts in (self.passes[0], self._masked_passes[0], self._preparation):
             byte_counts.append(min(sum(count * cost.peak_memory_bytes for cost, count in attempts.items()), limit))
             byte_counts += [cost.memory_bytes for cost in attempts]
-        return BASE_MEMORY_BYTES + max(byte_counts)
+        engine_count = min(lane_count, sum(self.passes[0].values()))
+        return BASE_MEMORY_BYTES + engine_count * ENGINE_MEMORY_BYTES + max(byte_counts)
 
 
 def create_pauses(cluster: ClusterConfig, paused_count: int | None) -> Pauses:
@@ -194,10 +197,11 @@ def predict_job(
         for byte_count in (traffic.job, traffic.preparation + traffic.masked_job)
     )
 
-    memory_bytes = job.predict_memory_bytes(cluster.worker_memory_budget_bytes)
+    memory_bytes = job.predict_memory_bytes(cluster.worker_memory_budget_bytes, workload.lane_count)
     return Prediction(
         group_size=cluster.group_size,
         group_count=cluster.group_count,
+        engine_count=workload.lane_count,
         batches_per_group=batch_count,
         batch_row_count=-(-row_count // (cluster.group_count * batch_count)),
         batch_hop_count=batch.hop_count,

@@ -8,6 +8,7 @@ from typing import TypeGuard
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.tasks import AssignTask, SlicedTask, Task, TransferPart, TransferTask, UpdateTask, ValidateTask
+from coded_kmeans.coding.conversion_code import ConversionCode
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
@@ -31,6 +32,8 @@ MINIMUM_BATCH_MEMORY_BYTES = 24 * 2**20
 """The reserve and the extra pads shrink no batch below this size."""
 COPY_MEMORY_BYTES = 128 * 2**20
 """The part of RESERVED_MEMORY_BYTES for the transfers of batches."""
+FRAME_PRICE_BYTES = 2**14
+"""A frame takes the CPU time of 27 kB, but none of a link's time, and either can be the limit (journal/engines.md)."""
 MINIMUM_UPDATE_VALUE_COUNT = 2048
 """An update of this many coordinates and counts by holder is not divided: most of its memory is a fixed cost."""
 MAXIMUM_SEGMENT_BLOCKS = 1024
@@ -119,26 +122,49 @@ def choose_task_memory_bytes(budget_bytes: int) -> float:
     return max(choose_batch_memory_bytes(budget_bytes), MINIMUM_BATCH_MEMORY_BYTES)
 
 
+def _get_conversion_code(layout: ShareLayout, block_count: int) -> ConversionCode:
+    return plan_batch(layout.group, layout.parameters, block_count).mask_format.get_code(layout.group)
+
+
 def _round_block_limit(layout: ShareLayout, block_limit: int) -> int:
     """Round `block_limit` down to a count that fills the masks of the slices of whole epochs, if there is one."""
-    parameters = layout.parameters
-    code = plan_batch(layout.group, parameters, block_limit).mask_format.get_code(layout.group)
+    code, cluster_count = _get_conversion_code(layout, block_limit), layout.parameters.cluster_count
     period_unit_count, slice_count = len(code.pivots) * code.period, count_epoch_slices(layout.group)
-    period_count = block_limit * parameters.cluster_count // (slice_count * period_unit_count)
-    return slice_count * (period_count * period_unit_count // parameters.cluster_count) or block_limit
+    period_count = block_limit * cluster_count // (slice_count * period_unit_count)
+    return slice_count * (period_count * period_unit_count // cluster_count) or block_limit
+
+
+def _shrink_to_peak_limit(
+    layout: ShareLayout, block_limit: int, peak_limit: float, round_down: Callable[[int], int]
+) -> int:
+    while (block_limit := round_down(block_limit)) > 1:
+        cost = predict_batch_cost(layout, block_limit)
+        if (scale := max(peak_limit / cost.peak_memory_bytes, MINIMUM_BATCH_MEMORY_BYTES / cost.memory_bytes)) >= 1:
+            break
+        block_limit = max(int(min(scale, _MAXIMUM_SHRINK_SCALE) * block_limit), 1)
+    return block_limit
+
+
+def predict_block_price(layout: ShareLayout, block_count: int) -> float:
+    """Return one worker's bytes per block in batches of `block_count`, with FRAME_PRICE_BYTES more for each frame."""
+    cost = predict_batch_cost(layout, block_count)
+    return (cost.sent_bytes + FRAME_PRICE_BYTES * cost.message_count) / block_count
 
 
 def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters, lane_count: int = 0) -> int:
-    """Return the most blocks in one batch. BATCHES_IN_FLIGHT of them leave the reserve, their extra pads included."""
+    """Return the most blocks in one batch. BATCHES_IN_FLIGHT of them leave the reserve, their extra pads included.
+
+    With the rotation code, the sizes that fill an epoch are far apart. Fewer and larger slices can then be cheaper.
+    """
     layout, budget_bytes = ShareLayout(cluster.group, parameters), _scale_budget(cluster.batch_budget_bytes, lane_count)
-    predict_cost, peak_limit = functools.partial(predict_batch_cost, layout), _compute_peak_memory_limit(budget_bytes)
-    block_limit = _round_block_limit(layout, _choose_block_limit(predict_cost, choose_batch_memory_bytes(budget_bytes)))
-    while block_limit > 1:
-        cost = predict_cost(block_limit)
-        if (scale := max(peak_limit / cost.peak_memory_bytes, MINIMUM_BATCH_MEMORY_BYTES / cost.memory_bytes)) >= 1:
-            break
-        block_limit = _round_block_limit(layout, max(int(min(scale, _MAXIMUM_SHRINK_SCALE) * block_limit), 1))
-    return block_limit
+    largest_limit = _choose_block_limit(
+        functools.partial(predict_batch_cost, layout), choose_batch_memory_bytes(budget_bytes)
+    )
+    shrink = functools.partial(_shrink_to_peak_limit, layout, largest_limit, _compute_peak_memory_limit(budget_bytes))
+    limits = [shrink(functools.partial(_round_block_limit, layout))]
+    if _get_conversion_code(layout, largest_limit).period > 1:
+        limits.append(shrink(int))
+    return min(limits, key=functools.partial(predict_block_price, layout))
 
 
 def choose_validation_block_limit(layout: ShareLayout, batch_block_limit: int) -> int:
@@ -176,22 +202,17 @@ def choose_segment_block_count(layout: ShareLayout, batch_block_limit: int) -> i
     return max(min(block_count, batch_block_limit // 4, choose_validation_block_limit(layout, batch_block_limit)), 1)
 
 
-def count_batches(block_count: int, largest_segment_block_count: int, block_limit: int) -> int:
-    if block_count <= block_limit:
-        return 1
+def count_batches(block_count: int, largest_segment_block_count: int, block_limit: int, lane_count: int = 0) -> int:
+    """Each of `lane_count` lanes gets equally many, unless that would take them below a quarter of `block_limit`."""
     # A batch takes the segments that start in its interval, so it exceeds the interval by less than one segment.
-    return -(-block_count // (block_limit - largest_segment_block_count + 1))
+    count = 1 if block_count <= block_limit else -(-block_count // (block_limit - largest_segment_block_count + 1))
+    return max(min(count + -count % lane_count, 4 * block_count // block_limit), count) if lane_count else count
 
 
 def choose_batch_sizes(block_counts: list[int], block_limit: int, lane_count: int = 0) -> tuple[int, ...]:
-    """Return the segment counts of consecutive batches of similar size, none above `block_limit` blocks.
-
-    Each of `lane_count` lanes gets equally many, unless that would take them below a quarter of the limit.
-    """
+    """Return the segment counts of consecutive batches of similar size, none above `block_limit` blocks."""
     if not (block_count := sum(block_counts)):
         return ()
-    batch_count = count_batches(block_count, max(block_counts), block_limit)
-    if lane_count:
-        batch_count = max(min(batch_count + -batch_count % lane_count, 4 * block_count // block_limit), batch_count)
+    batch_count = count_batches(block_count, max(block_counts), block_limit, lane_count)
     starts = itertools.accumulate(block_counts[:-1], initial=0)
     return tuple(Counter(min(start * batch_count // block_count, batch_count - 1) for start in starts).values())

@@ -1,6 +1,6 @@
 """The time of one group's attempts, from their traffic and hops and from what a machine can do (journal/cost-model.md).
 
-The slices of concurrent attempts queue for the link, the cores and the thread of the event loop. All three are idle
+The slices of concurrent attempts queue for the link, the cores and the threads of the event loops. All three are idle
 for a part of both ends, during the local work before the first slice and after the last.
 """
 
@@ -12,6 +12,7 @@ from typing import Literal, TypeAlias
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.planning import sizing
+from coded_kmeans.planning.engines import MINIMUM_ENGINE_ATTEMPT_BYTES
 
 OVERLAP_EXPONENT = 3
 """The time is this norm of the resources' times: near the longest, and more if several resources are equally busy."""
@@ -59,6 +60,8 @@ class Machine:
     """The part of `worker_core_seconds_per_byte` that is on the event loop's thread."""
     loop_seconds_per_frame: float
     """Further time of that thread."""
+    lane_count: int = 0
+    """The engines, each with an event loop."""
 
     def replace_link(self) -> "Machine":
         """Return this machine on a 10 Gbit/s link."""
@@ -71,6 +74,13 @@ class Machine:
     def predict_worker_core_seconds(self, cost: Cost) -> float:
         return cost.sent_bytes * self.worker_core_seconds_per_byte + cost.message_count * self.loop_seconds_per_frame
 
+    def _compute_lane_fraction(self, attempts: Attempts) -> float:
+        """Return the part of `attempts` that the busiest lane runs."""
+        if not self.lane_count or all(cost.sent_bytes < MINIMUM_ENGINE_ATTEMPT_BYTES for cost in attempts):
+            return 1.0
+        attempt_count = sum(attempts.values())
+        return -(-attempt_count // self.lane_count) / attempt_count
+
     def _predict_limits(self, attempts: Attempts) -> dict[Resource, float]:
         """Return the shortest time for `attempts` that each resource allows."""
         byte_count = count_bytes(attempts)
@@ -78,11 +88,13 @@ class Machine:
         hop_count = sum(cost.hop_count * count for cost, count in attempts.items())
         worker_seconds = sum(self.predict_worker_core_seconds(cost) * count for cost, count in attempts.items())
         network_seconds = (byte_count + frame_count * NETWORK_FRAME_BYTES) * self.network_core_seconds_per_byte
+        loop_seconds = byte_count * self.loop_seconds_per_byte + frame_count * self.loop_seconds_per_frame
+        lane_fraction = self._compute_lane_fraction(attempts)
         return {
             "link": byte_count / self.bytes_per_second,
             "cpu": (worker_seconds + network_seconds) / self.core_count,
-            "event_loop": byte_count * self.loop_seconds_per_byte + frame_count * self.loop_seconds_per_frame,
-            "latency": hop_count * self.hop_seconds / sizing.BATCHES_IN_FLIGHT,
+            "event_loop": lane_fraction * loop_seconds,
+            "latency": hop_count * self.hop_seconds * min(lane_fraction, 1 / sizing.BATCHES_IN_FLIGHT),
         }
 
     def find_bottleneck(self, attempts: Attempts) -> Resource:

@@ -47,6 +47,7 @@ class Workload:
     cluster: ClusterConfig
     parameters: JobParameters
     holder_row_counts: tuple[int, ...]
+    lane_count: int = 0
 
     @cached_property
     def layout(self) -> ShareLayout:
@@ -63,7 +64,7 @@ class Workload:
 
     @cached_property
     def _block_limit(self) -> int:
-        return sizing.choose_batch_block_limit(self.cluster, self.parameters)
+        return sizing.choose_batch_block_limit(self.cluster, self.parameters, self.lane_count)
 
     @cached_property
     def _segment_block_count(self) -> int:
@@ -77,7 +78,7 @@ class Workload:
                 f"a group would have more than {MAXIMUM_BATCH_COUNT} batches per pass; add workers or worker memory"
             )
         segment_block_count = min(self._segment_block_count, max(self.holder_block_counts))
-        batch_count = sizing.count_batches(self.block_count, segment_block_count, self._block_limit)
+        batch_count = sizing.count_batches(self.block_count, segment_block_count, self._block_limit, self.lane_count)
         return {max(round(self.block_count / batch_count), 1): batch_count}
 
     def _predict_cost(self, task: Task) -> Cost:
@@ -136,7 +137,8 @@ class Workload:
 
     def count_masks(self) -> tuple[MaskPlan | None, int, int]:
         """Return the masks' plan, the objects that the job needs, and how many fit. Without a budget, all do."""
-        if (plan := plan_masks(self.cluster, self.layout, self._block_limit, self._segment_block_count)) is None:
+        plan = plan_masks(self.cluster, self.layout, self._block_limit, self._segment_block_count, self.lane_count)
+        if plan is None:
             return None, 0, 0
         pass_count = sum(plan.count_batch_objects(block_count) * count for block_count, count in self.batches.items())
         needed_count = pass_count * (self.parameters.iteration_count + 1)

@@ -5,6 +5,7 @@ Each other lane belongs to an engine process or, if the worker has none, to that
 """
 
 import asyncio
+import itertools
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterable
@@ -22,6 +23,8 @@ from coded_kmeans.worker.router import FrameRouter
 
 PEER_BACKLOG_BYTES = 8 * 2**20
 """About the socket buffers of one connection. A resumed worker may read all of them before it reads a plan."""
+MISSING_PEER_SECONDS = 60.0
+"""A restarted worker has no engine until it gets a plan, so attempts must not avoid it for longer than this."""
 
 logger = logging.getLogger(__name__)
 
@@ -46,6 +49,8 @@ class Engine:
         self._cluster, self._worker_index, self._network = cluster, worker_index, network
         self._router, self._stages, self._step_order = router, stages, StepOrder()
         self._meshes = {0: Mesh(network, worker_index, cluster.worker_addresses, router.route_frame, on_connected)}
+        self._member_times = defaultdict[int, dict[int, float]](dict)
+        """By lane and worker index, when that worker was last a member of an attempt."""
         self._handshakes: dict[asyncio.Task[None], None] = {}
 
     @property
@@ -107,6 +112,18 @@ class Engine:
 
     def sample_links(self) -> list[LinkSample]:
         return [sample for mesh in self._meshes.values() for sample in mesh.sample_links()]
+
+    def poll_missing_peers(self) -> list[int]:
+        """Return the members of recent attempts outside lane 0 to which the attempt's lane has no connection."""
+        now = asyncio.get_running_loop().time()
+        for plan in (each.plan for each in self._router.attempts.values() if each.plan.lane):
+            members = itertools.compress(plan.workers, plan.incarnations)
+            self._member_times[plan.lane].update(dict.fromkeys(members, now))
+        missing_peers: set[int] = set()
+        for lane, times in self._member_times.items():
+            recent_members = {index for index, time in times.items() if now < time + MISSING_PEER_SECONDS}
+            missing_peers |= recent_members.difference(self._meshes[lane].get_connected_peers())
+        return sorted(missing_peers - {self._worker_index})
 
     def close(self) -> None:
         for task in self._handshakes:

@@ -89,6 +89,7 @@ class EngineStatus(Message, frozen=True):
     cpu_seconds: float
     resident_bytes: int
     link_samples: list[LinkSample] = msgspec.field(default_factory=list)
+    missing_peers: list[int] = msgspec.field(default_factory=list)
 
 
 EngineEvent: TypeAlias = StoreCall | EngineStatus | Reported | Finished | Failed

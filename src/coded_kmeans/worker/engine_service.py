@@ -59,8 +59,8 @@ class EngineService:
         while not self._connection.is_closed:
             usage, attempts = self._measure_usage(), self.engine.poll_attempts(self.router.attempts)
             increments = self.engine.sent_bytes - sent_bytes, usage.cpu_seconds - cpu_seconds
-            link_samples = self.engine.sample_links()
-            self._send_event(EngineStatus(attempts, self._stages, *increments, usage.resident_bytes, link_samples))
+            links = self.engine.sample_links(), self.engine.poll_missing_peers()
+            self._send_event(EngineStatus(attempts, self._stages, *increments, usage.resident_bytes, *links))
             sent_bytes, cpu_seconds = self.engine.sent_bytes, usage.cpu_seconds
             self._stages.clear()
             await asyncio.sleep(STATUS_SECONDS)

@@ -101,6 +101,7 @@ class EngineSupervisor:
         self.is_usable = True
         self.sent_bytes = self.resident_bytes = self.failure_count = 0
         self.cpu_seconds = 0.0
+        self.missing_peers: list[int] = []
 
     @property
     def is_running(self) -> bool:
@@ -186,6 +187,7 @@ class EngineSupervisor:
         logger.error("engine %d %s", self._index, reason)
         self._process = self._connection = None
         self._unsent_commands.clear()
+        self.missing_peers = []
         self.resident_bytes, self.failure_count = 0, self.failure_count + 1
         if self._start_count >= MAXIMUM_START_FAILURE_COUNT:
             logger.error("engine %d is disabled until the worker restarts", self._index)
@@ -228,6 +230,7 @@ class EngineSupervisor:
         self._silent_seconds, self._start_count, self.resident_bytes = 0.0, 0, status.resident_bytes
         self.sent_bytes += status.sent_bytes
         self.cpu_seconds += status.cpu_seconds
+        self.missing_peers = status.missing_peers
         self._context.link_monitor.record_samples(status.link_samples, asyncio.get_running_loop().time())
         for name, stage in status.stages.items():
             self._context.stages[name].seconds += stage.seconds

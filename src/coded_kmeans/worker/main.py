@@ -4,7 +4,7 @@ import asyncio
 import functools
 from pathlib import Path
 
-from coded_kmeans.api.config import WorkerConfig, load_config
+from coded_kmeans.api.config import ClusterConfig, WorkerConfig, load_config
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.tls import TlsNetwork
 from coded_kmeans.planning.engines import choose_engine_count
@@ -21,17 +21,23 @@ from coded_kmeans.worker.service import EngineOptions, Worker
 from coded_kmeans.worker.shares import get_reserve_fraction
 
 
-def _choose_default_engine_count(config_path: Path, budget_bytes: int) -> int:
-    """The workers of one cluster directory or bundle run on one host, and divide its cores and memory."""
+def _apply_host_resources(config_path: Path, cluster: ClusterConfig) -> tuple[ClusterConfig, int]:
+    """Return `cluster` with this worker's memory budget, and its default engine count.
+
+    The workers of one cluster directory or bundle run on one host, and divide its cores and memory.
+    """
     worker_count = max(len(list(config_path.absolute().parent.parent.glob("*/config.toml"))), 1)
-    memory_bytes = min(budget_bytes, count_usable_memory_bytes() // worker_count)
-    return choose_engine_count(count_usable_cores() / worker_count, memory_bytes)
+    memory_bytes = count_usable_memory_bytes() // worker_count
+    cluster = cluster.raise_memory_budget(int((cluster.worker_memory_fraction or 0) * memory_bytes))
+    memory_bytes = min(cluster.worker_memory_budget_bytes, memory_bytes)
+    return cluster, choose_engine_count(count_usable_cores() / worker_count, memory_bytes)
 
 
 def run_worker(config_path: Path) -> None:
     retain_heap()
     config = load_config(config_path, WorkerConfig)
     cluster, files = load_cluster(config_path, config)
+    cluster, default_engine_count = _apply_host_resources(config_path, cluster)
     mount_state_path = config_path.with_name(f"worker-{config.index}.mount-point")
     owner = f"worker {config.index} of cluster {cluster.cluster_id}"
     objects = ObjectStore(
@@ -74,9 +80,8 @@ def run_worker(config_path: Path) -> None:
         )
 
     async def serve() -> None:
-        budget_bytes, engine_count = cluster.worker_memory_budget_bytes, config.engine_count
-        if engine_count is None:
-            engine_count = _choose_default_engine_count(config_path, budget_bytes)
+        budget_bytes = cluster.worker_memory_budget_bytes
+        engine_count = default_engine_count if config.engine_count is None else config.engine_count
         start_process = functools.partial(ChildProcess, config, routes, network)
         engines = EngineOptions(engine_count, start_process, read_resident_bytes)
         worker = Worker(

@@ -223,8 +223,10 @@ class Worker:
         peers = encode_mask(build_mask(self._mesh.get_connected_peers()))
         attempt_ids = self._list_attempt_ids(link)
         attempts = self._engine.poll_attempts(attempt_ids)
+        missing_peers = self._engine.poll_missing_peers()
         for supervisor in self._supervisors:
             attempts |= supervisor.poll_attempts(attempt_ids)
+            missing_peers += supervisor.missing_peers
         store, now, monotonic_time = self._store, self._get_time(), asyncio.get_running_loop().time()
         self._link_monitor.record_samples(self._engine.sample_links(), monotonic_time)
         # The workers of one file system divide its free space, apart from what admission leaves unused.
@@ -246,6 +248,8 @@ class Worker:
                 transmitting_attempts=tuple(
                     attempt_id for attempt_id, each in attempts.items() if each.is_transmitting
                 ),
+                memory_budget_bytes=self._cluster.worker_memory_budget_bytes,
+                missing_lane_peers=encode_mask(build_mask(missing_peers)),
                 engine_count=sum(each.is_usable for each in self._supervisors),
                 silent_peers=self._link_monitor.encode_silent_peers(monotonic_time),
                 link_report=self._link_monitor.encode_report(monotonic_time),

@@ -18,6 +18,7 @@ from coded_kmeans.cli.option_groups import (
 )
 from coded_kmeans.cli.output.formatting import format_value, print_json, print_table
 from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.net.interface import MAXIMUM_LANE
 
 if TYPE_CHECKING:
     from coded_kmeans.planning.sites import SitePrediction
@@ -44,6 +45,9 @@ class MachineOptions:
         float, typer.Option(min=0.001, max=1e6, help="The duration of one all-to-all exchange of small messages.")
     ] = 20.0
     worker_cores: Annotated[float, typer.Option(min=0.001, max=1e6, help="The cores of one worker.")] = 4.0
+    engines: Annotated[
+        int | None, typer.Option(min=0, max=MAXIMUM_LANE, help="Of one worker. Default: by its cores and its budget.")
+    ] = None
     worker_core_seconds_per_gigabyte: Annotated[
         float, typer.Option(min=0, max=1e6, help="The worker's CPU time per GB that it sends.")
     ] = 5.3
@@ -51,17 +55,18 @@ class MachineOptions:
         float, typer.Option(min=0, max=1e6, help="The host's further CPU time per GB, such as that of a tunnel.")
     ] = 6.75
     loop_seconds_per_gigabyte: Annotated[
-        float, typer.Option(min=0, max=1e6, help="The part of the worker's time per GB that its event loop uses.")
+        float, typer.Option(min=0, max=1e6, help="The part of the worker's time per GB that its event loops use.")
     ] = 1.95
     loop_microseconds_per_frame: Annotated[
         float, typer.Option(min=0, max=1e6, help="The event loop's further CPU time per frame that it sends.")
     ] = 120.0
 
-    def create_machine(self) -> "Machine":
+    def create_machine(self, budget_bytes: int) -> "Machine":
+        from coded_kmeans.planning.engines import choose_engine_count
         from coded_kmeans.planning.timing import Machine
 
         for name, value in dataclasses.asdict(self).items():
-            if math.isnan(value):
+            if value is not None and math.isnan(value):
                 raise InvalidInputError(f"--{name.replace('_', '-')} must be a number, got nan")
         return Machine(
             bytes_per_second=self.worker_megabytes_per_second * 1e6,
@@ -71,6 +76,7 @@ class MachineOptions:
             network_core_seconds_per_byte=self.network_core_seconds_per_gigabyte / 1e9,
             loop_seconds_per_byte=self.loop_seconds_per_gigabyte / 1e9,
             loop_seconds_per_frame=self.loop_microseconds_per_frame / 1e6,
+            lane_count=choose_engine_count(self.worker_cores, budget_bytes) if self.engines is None else self.engines,
         )
 
 
@@ -113,7 +119,8 @@ def plan_job(
     ):
         if value > maximum:
             raise InvalidInputError(f"{option} must be at most {maximum}, got {value}")
-    machine = machine_options.create_machine()
+    budget_bytes = cluster_options.worker_memory_budget_bytes or DEFAULT_MEMORY_BUDGET_BYTES
+    machine = machine_options.create_machine(budget_bytes)
     if math.isnan(window_hours):
         raise InvalidInputError("--window-hours must be a number, got nan")
     privacy_threshold, group_size = cluster_options.privacy_threshold, cluster_options.group_size
@@ -142,7 +149,7 @@ def plan_job(
         group_count=group_count,
         worker_addresses=(),
         coordinator_addresses=(),
-        worker_memory_budget_bytes=cluster_options.worker_memory_budget_bytes or DEFAULT_MEMORY_BUDGET_BYTES,
+        worker_memory_budget_bytes=budget_bytes,
         mask_storage_bytes=cluster_options.mask_storage_bytes,
         compact_masks=cluster_options.compact_masks,
     )
@@ -154,7 +161,7 @@ def plan_job(
         lower_bounds=(0.0,) * shape.feature_count,
         upper_bounds=(1.0,) * shape.feature_count,
     )
-    workload = Workload(cluster, parameters, data.holder_row_counts)
+    workload = Workload(cluster, parameters, data.holder_row_counts, machine.lane_count)
     limited_machine = limit_machine(machine, loads, group.size)
     prediction = dataclasses.asdict(predict_job(workload, limited_machine, paused_count, operator_count))
     sites = predict_sites(workload, machine, loads, paused_count, 3600 * window_hours) if loads else []

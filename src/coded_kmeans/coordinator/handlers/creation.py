@@ -80,7 +80,7 @@ def _choose_expected_row_count(context: Context, request: CreateJob) -> int | No
 
 
 async def _build_record(context: Context, creator: Identity, request: CreateJob) -> JobRecord:
-    cluster, job_id, parameters = context.cluster, request.job_id, request.parameters
+    cluster, job_id, parameters = context.get_budgeted_cluster(), request.job_id, request.parameters
     _check_required_holders(context, request.required_holders)
     check_job_limits(parameters, cluster.group, row_count=1)
     parameters = replace(parameters, expected_row_count=_choose_expected_row_count(context, request))
@@ -118,7 +118,8 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
         if all(mask.bit_count() <= cluster.fault_threshold for mask in lacking_masks):
             raise UnavailableError(f"too few workers of groups {missing} are responsive to confirm the initial centers")
         raise RefusedError(f"groups {missing} do not hold initial center shares of {byte_count} bytes on a quorum")
-    batch_block_limit = await asyncio.to_thread(choose_batch_block_limit, cluster, parameters, context.count_lanes())
+    lane_count = context.count_lanes()
+    batch_block_limit = await asyncio.to_thread(choose_batch_block_limit, cluster, parameters, lane_count)
     if not encodings:
         await asyncio.to_thread(check_start_memory, cluster, parameters, batch_block_limit, warm_start is not None)
     segment_block_count = await asyncio.to_thread(choose_segment_block_count, layout, batch_block_limit)
@@ -130,6 +131,7 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
         column_digest=request.column_digest,
         segment_row_count=segment_block_count * cluster.group.block_row_count,
         batch_block_limit=batch_block_limit,
+        lane_count=lane_count,
         cutoff=request.cutoff,
         created_at=context.get_time(),
         name=request.name,

@@ -61,7 +61,7 @@ def format_mask_prefix(job_id: str, plan: MaskPlan) -> str:
 def get_mask_plan(context: Context, progress: JobProgress) -> MaskPlan | None:
     """A job keeps the form of its existing masks if `compact_masks` changes."""
     job, layout, cluster = progress.job, progress.layout, context.cluster
-    arguments = layout, job.batch_block_limit, layout.count_blocks(job.segment_row_count)
+    arguments = layout, job.batch_block_limit, layout.count_blocks(job.segment_row_count), job.lane_count
     for each in (cluster, replace(cluster, compact_masks=not cluster.compact_masks)):
         if plan := plan_masks(each, *arguments):
             prefix = format_mask_prefix(job.job_id, plan)

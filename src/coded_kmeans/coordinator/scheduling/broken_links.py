@@ -40,7 +40,8 @@ class BrokenLinks:
         missing_peers: dict[int, set[int]] = {index: set() for index in workers}
         mask = build_mask(workers)
         for index in workers:
-            connected = decode_mask(self._registry.links[index].heartbeat.connected_peers) | 1 << index
+            heartbeat = self._registry.links[index].heartbeat
+            connected = decode_mask(heartbeat.connected_peers) & ~decode_mask(heartbeat.missing_lane_peers) | 1 << index
             for peer in iterate_mask(mask & ~connected):
                 missing_peers[index].add(peer)
                 missing_peers[peer].add(index)

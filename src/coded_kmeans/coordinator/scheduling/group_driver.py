@@ -118,6 +118,7 @@ class GroupDriver:
 
     async def _schedule_tasks(self) -> None:
         await self._fail_jobs_without_source()
+        self._memory.budget_bytes = self._context.get_budgeted_cluster(self._group_index).batch_budget_bytes
         self._memory.lane_count = self._context.count_lanes(self._group_index)
         ready = {
             task.key: task

@@ -43,14 +43,14 @@ class Reservation:
 
 class GroupMemory:
     def __init__(self, budget_bytes: int) -> None:
-        self._budget_bytes = budget_bytes
+        self.budget_bytes = budget_bytes
         self.lane_count = 0
         """The lanes besides lane 0. Each needs memory for its engine."""
         self.reservations: set[Reservation] = set()
 
     def _fits(self, reservations: list[Reservation], epoch_bytes: int) -> bool:
         byte_count = sum(each.count_bytes() for each in reservations) + epoch_bytes
-        return len(reservations) == 1 or byte_count <= compute_attempt_memory_limit(self._budget_bytes, self.lane_count)
+        return len(reservations) == 1 or byte_count <= compute_attempt_memory_limit(self.budget_bytes, self.lane_count)
 
     def choose_lane(self, cost: Cost) -> int:
         """Return the lane with the least work left, or 0 for a small attempt."""

@@ -93,7 +93,7 @@ async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
         return _change_state(job, "failed", reason=reason, ended_at=now)
     if participants.excluded_holders:
         return closed_job
-    batch_sizes = plan_batches(context.cluster, job, manifests, context.count_lanes())
+    batch_sizes = plan_batches(context.cluster, job, manifests)
     if reason := describe_excess_batches(sum(map(len, batch_sizes))):  # Admission omits padding and split batches.
         return _change_state(job, "failed", reason=reason, ended_at=now)
     ranges = await _list_finished_ranges(context, job, manifests)

@@ -23,6 +23,10 @@ def get_reachable_peers(heartbeat: Heartbeat) -> int:
     return decode_mask(heartbeat.connected_peers) & ~decode_mask(heartbeat.silent_peers)
 
 
+def _get_usable_peers(heartbeat: Heartbeat) -> int:
+    return get_reachable_peers(heartbeat) & ~decode_mask(heartbeat.missing_lane_peers)
+
+
 def _cover_links(is_failing: NDArray[np.bool_]) -> list[int]:
     """Return indexes that include one end of each link of the symmetric matrix, greedily by their link counts."""
     link_counts, indexes = is_failing.sum(axis=1), []
@@ -38,7 +42,7 @@ def inspect_group_links(context: Context, group_index: int) -> GroupLinks:
     workers, byte_count = context.list_usable_workers(group_index), len(context.cluster.worker_addresses) // 8 + 1
     known_peers = (1 << 8 * byte_count) - 1
     bitmaps = b"".join(
-        ((get_reachable_peers(context.registry.links[index].heartbeat) | 1 << index) & known_peers).to_bytes(
+        ((_get_usable_peers(context.registry.links[index].heartbeat) | 1 << index) & known_peers).to_bytes(
             byte_count, "little"
         )
         for index in workers
