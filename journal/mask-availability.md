@@ -1,8 +1,5 @@
 # Availability of stored masks
 
-**This design is not in the product yet.** `experiments/mask_availability.patch` has its code, tests and docs, and the text below
-describes the patched system. [The state of the patch](#state-of-the-patch) lists what was tested.
-
 ## Problem
 
 A site runs up to T workers of a group, and a restart discards a worker's masks. A mask was unusable once more than S / 3 members
@@ -11,7 +8,7 @@ Masks also needed `expected_row_count`, and no preparation started within a seco
 
 Scripted simulations of 6 workers with S = 1 reproduce each (`tests/masks/test_availability.py`):
 
-| Case | Unpatched | Patched |
+| Case | Before | After |
 |---|---|---|
 | S workers restart, and the job is sealed before any new preparation | 0 of 3 batches use masks | 3 of 3 |
 | Least coverage while an open job replaces its 3 objects | 0 | 1, or 2/3 with an exhausted disk budget |
@@ -58,9 +55,25 @@ They were all blocked, so the group had no other work. The selection now ignores
 What remains: with 5% of the workers paused at all times, a group that has lost a whole site's masks *after the seal* almost never has a
 responsive quorum for them. Only masks of a lower degree, or an S above a site's workers plus the paused ones, would change that.
 
-Pauses longer than the 60 s for which a preparation waits also remain a problem. With 2 of 9 workers (S = 2) always paused for 90 s at a time,
-the patch changed nothing in two simulations. With the seal at 200 s, none of 12 batches used masks. With it at 265 s, all did, and one was abandoned.
-In both, 36 objects were prepared for a need of 12.
+## Pauses longer than a minute
+
+A preparation waited 60 s for paused members. With 2 of 9 workers (S = 2) always paused for 90 s at a time, every object lacked two workers, and was
+replaced by one that lacked two others. Only an object on all workers is useful then.
+
+| Option | Verdict |
+|---|---|
+| Replace an object only by one on more workers | Stops the waste, but leaves no usable mask. |
+| Always wait longer | A waiting attempt keeps its memory, so one long pause would stop a preparation of hours. |
+| **Wait up to 10 minutes, unless a task or a first preparation needs the memory** | Chosen. Replacements wait their turn, and so reach every worker. |
+
+| That simulation, with a need of 12 objects | Before | After |
+|---|---|---|
+| Objects prepared | 36 | 12 |
+| Batches with masks, with the seal at 200 s | 0 of 12 | 12 of 12 |
+| With the seal at 265 s | 12 of 12 | 12 of 12 |
+
+A job whose first preparations exceed the memory still prepares twice what those pauses miss. If absent workers return within the 10 minutes,
+up to 16 attempts' replacements remain as spares beside the originals.
 
 ## Preparation beside uploads
 
@@ -90,27 +103,24 @@ coverage of 0.25. It does not foresee the end of a running job: until then it is
 A first version let `maximum_coverage` fall after each eviction, because the inventory arrived up to 0.5 s before the heartbeat with the
 freed budget. A client then took the preparation for ended. A worker now sends that heartbeat first.
 
-## State of the patch
+## Independent test
 
-It is complete, and passes ruff and mypy. It was not applied because no time remained for the whole test suite.
+A model that had not written the change tested it on real processes, through the CLI and the Python client: 10 workers, T = 1, S = 2, k = 16, and
+four nights of one named job with 8,200 to 30,200 rows. It ran without engines, with two engines per worker, and with every attempt forced into an engine.
 
-| Tests | Result |
+| Night | Result |
 |---|---|
-| The 14 new ones in `tests/masks/test_availability.py` | Pass, in about 40 s on one core. 11 fail with the unpatched coordinator. The test of the longer wait also fails with only that wait disabled. |
-| `tests/masks/`: `test_simulation.py`, `test_preemption.py`, `test_store.py` | Pass |
-| `tests/simulation/`: `test_early_batches.py`, `test_rotating_pauses.py`, `test_slow_disks.py`, the mask, role and degradation seeds of `test_schedules.py`, and the tests with masks in `test_disk_faults.py` and `test_faulty_roles.py` | Pass |
-| `tests/scheduling/`: `test_attempt_state.py`, `test_group_memory.py`, `test_validation_slots.py`, `test_clock.py`, `test_fault_handler.py`. `tests/coordinator/test_view.py`, `tests/test_layering.py` | Pass |
-| `tests/known_issues/test_pauses.py` | Its 3 expected failures remain. |
-| On real processes: `tests/masks/test_processes.py`, `tests/scheduling/test_paused_jobs.py` | Passed before three later edits: the earlier heartbeat, the rule for missed heartbeats, and the condition for the delay. |
-| Simulation seeds 300,006 to 300,021 | Stopped after 400 s without a result. |
-| Everything else, including the fault histories, the CLI, `tests/unattended/` and the guides | Not run |
+| The first, without `expected_row_count` | No masks |
+| Two workers always paused for 5 s, and 11 uploads in a row | The previous night's row count, a coverage of 100%, and masks in every batch |
+| Two workers restart, and two others just before the seal | The coverage stayed at 100%, with the part being replaced in the status. Masks in every batch. |
+| Two workers restart after the seal | Masks in every batch |
 
-The patch changes one fault test: `tests/faults/workload.py` also waits for `degraded_coverage` to be 0, since `coverage` now includes degraded masks.
+All 12 jobs had the reference's centers. In the run with forced engines, the workers logged each mask that they took: each of 99 served one attempt.
+There, the job after the four restarts took 42 s instead of about 17 s, without an abandoned attempt. Its cause was not found; the cores were shared.
 
-Next steps, in order:
+The fault histories now also wait for `degraded_coverage` to be 0. That is the condition that they had before, since `coverage` then excluded degraded masks.
 
-1. Apply the patch, delete the first paragraph and this section, and run the whole suite and `interrupt_jobs_with_masks`.
-2. On real processes, run a named job of at least 100,000 scores twice, read `job status`, and restart S workers before and after the seal. None of that has been done.
-3. On capped links with 5% paused, measure the preparation's rate, the latency of uploads and repairs beside it, and whether masks that 6 to 10
-   of 150 workers lack gain more than their blocked batches cost.
-4. Masks that belong to one leader will need each object's own bitmap when an attempt is planned. `find_objects` returns them, and `add_masks` passes on only their intersection.
+Two faults were found and fixed: the long pauses above, and too few objects if no upload fills a segment, which gives fewer and larger batches than were planned.
+
+Not measured: on capped links with 5% paused, the preparation's rate, the latency of uploads and repairs beside it, and whether masks that 6 to 10
+of 150 workers lack gain more than their blocked batches cost.

@@ -81,3 +81,12 @@ def test_batches_far_below_the_limit_have_slices_for_a_whole_epoch(million_row_c
     group, block_count = plan.layout.group, plan.layout.count_blocks(million_row_count * 10**6) // batch_count
     slicing = plan_batch(group, plan.layout.parameters, block_count, plan.mask_format)
     assert 0.95 * count_epoch_slices(group) <= slicing.slice_count <= count_epoch_slices(group)
+
+
+def test_prepared_objects_suffice_if_no_upload_fills_a_segment():
+    """Smaller segments allow fewer and larger batches, which may each discard more of their last object."""
+    plan = plan_job(10, 2, 10_000, block_limit=502)
+    block_count = plan.layout.count_blocks(10_000)
+    for size in range(1, plan.segment_block_count + 1):
+        segments = [min(size, block_count - start) for start in range(0, block_count, size)]
+        assert plan.count_job_objects(segments, 0) <= plan.count_job_objects([], block_count)

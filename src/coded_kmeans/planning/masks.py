@@ -67,14 +67,18 @@ def _list_batch_sizes(block_count: int, segment_block_count: int, block_limit: i
 
 @functools.lru_cache(256)
 def _bound_pass_objects(plan: MaskPlan, block_count: int) -> int:
-    """Return a number of objects that suffices wherever the segments end."""
-    limits = plan.segment_block_count, plan.batch_block_limit, plan.lane_count
+    """Return a number of objects that suffices wherever the segments end. The largest one decides the batch count."""
+    limits, count_objects = (plan.batch_block_limit, plan.lane_count), functools.cache(plan.count_batch_objects)
     block_units = plan.mask_format.count_block_units(plan.layout.parameters.cluster_count)
     object_units = plan.mask_format.masks_per_object * plan.mask_format.count_units(plan.layout.group)
-    batch_count = count_batches(block_count, *limits)
-    counts = {size: plan.count_batch_objects(size) for size in _list_batch_sizes(block_count, *limits)}
-    discarded_units = batch_count * max(count * object_units - size * block_units for size, count in counts.items())
-    return min(batch_count * max(counts.values()), (block_count * block_units + discarded_units) // object_units)
+
+    def bound_objects(batch_count: int, segment_block_count: int) -> int:
+        counts = {size: count_objects(size) for size in _list_batch_sizes(block_count, segment_block_count, *limits)}
+        discarded_units = batch_count * max(count * object_units - size * block_units for size, count in counts.items())
+        return min(batch_count * max(counts.values()), (block_count * block_units + discarded_units) // object_units)
+
+    sizes = {count_batches(block_count, size, *limits): size for size in range(1, plan.segment_block_count + 1)}
+    return max(itertools.starmap(bound_objects, sizes.items()))
 
 
 @functools.lru_cache(64)
