@@ -32,6 +32,7 @@ from coded_kmeans.mpc.slices.agreement import SLOW_SPEED, SliceAgreement, SliceR
 from coded_kmeans.mpc.slices.messages import RunSchedule, RunSelection
 from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.planning.programs import build_program
+from coded_kmeans.planning.sizing import count_batches
 from coded_kmeans.planning.timing import TCP_PAYLOAD_BYTES_PER_MEGABIT
 
 GROUP_SIZE, PRIVACY_THRESHOLD = 150, 15
@@ -65,12 +66,25 @@ def load_core() -> ctypes.CDLL:
         return ctypes.CDLL(library)
 
 
+class StaggeredPool(LeaderPool):
+    """Also staggers the batches of different lanes, which gains nothing (journal/engines.md)."""
+
+    def __init__(self, starting_limit: int) -> None:
+        super().__init__()
+        self._starting_limit = starting_limit
+
+    def find_starting_leaders(self, lane: int) -> int:
+        if len(loads := [load for load in self.loads if load.is_starting]) < self._starting_limit:
+            return super().find_starting_leaders(lane)
+        return build_mask(position for load in loads for position in load.run_weights)
+
+
 class Batch:
     """One attempt: its agreement, and each worker's prologue, epochs and reports."""
 
     def __init__(self, model: "Model", slice_count: int) -> None:
         self.model, self.slice_count, self.start_time = model, slice_count, model.now
-        self.load = LeaderLoad(model.pool, model.random.randrange(GROUP_SIZE))
+        self.load = LeaderLoad(model.pool, model.random.randrange(GROUP_SIZE), model.choose_lane())
         self.arrived: set[int] = set()
         self.deals = [Counter[int]() for _ in POSITIONS]
         self.anchors: dict[int, int] = {}
@@ -98,7 +112,7 @@ class Batch:
     def deal_pads(self, dealer: int, epoch_id: int, late_positions: tuple[int, ...]) -> None:
         for position in POSITIONS:
             self.model.core.send_pads(
-                dealer, position, epoch_id, self.model.pad_bytes * (position not in late_positions)
+                dealer, position, epoch_id, self.model.pad_bytes * (position not in late_positions), self.load.lane
             )
 
     def record_deal(self, position: int, epoch: int, dealer: int) -> None:
@@ -127,7 +141,7 @@ class Batch:
             for position in POSITIONS:
                 self.build_table(position, epoch)
         for run_id in schedule.started_runs:
-            self.core_ids[run_id] = model.core.start_run(run_id % GROUP_SIZE)
+            self.core_ids[run_id] = model.core.start_run(run_id % GROUP_SIZE, self.load.lane)
             self.led_runs[run_id % GROUP_SIZE].append(run_id)
             model.runs.append((self, run_id))
             for position in self.table_holders[run_id // GROUP_SIZE]:
@@ -141,7 +155,7 @@ class Model:
         self.options, self.core, self.random = options, load_core(), random.Random(options.seed)
         self.group = choose_groups(GROUP_SIZE, PRIVACY_THRESHOLD, options.fault_threshold, GROUP_SIZE)[0]
         self.site_size = GROUP_SIZE // options.sites
-        self.pool, self.now, self.decision_seconds = LeaderPool(), 0.0, 0.0
+        self.pool, self.now, self.decision_seconds = StaggeredPool(options.starting_limit), 0.0, 0.0
         if options.lists_sites:
             self.pool.set_sites(
                 [LeaderSite(POSITIONS[each:][: self.site_size]) for each in POSITIONS[:: self.site_size]]
@@ -191,7 +205,7 @@ class Model:
         values = [GROUP_SIZE, self.group.quorum, PRIVACY_THRESHOLD, self.step_count, leader.REQUEST_WINDOW]
         values += [step_order.FRAMES_PER_MISSED_STEP, options.round_trip_ms // 2]
         loop_costs = np.array([60e-6, 5e-3, 3e-6 * options.blocks]) * cpu * options.loop_factor
-        values = [*values, *loop_costs, options.replay_factor, self.site_size, options.seed_departed]
+        values = [*values, *loop_costs, options.replay_factor, self.site_size, options.seed_departed, options.lanes]
         arrays = values, np.column_stack([replies, dealt, *costs * cpu]), workers
         self.core.configure_model(*(np.array(each, float).tobytes() for each in arrays))
         self.uplink_rate = options.uplink_megabits * TCP_PAYLOAD_BYTES_PER_MEGABIT
@@ -203,8 +217,8 @@ class Model:
         self.kernels[position].append((seconds * self.options.cpu_factor * self.relative_cpu_times[position], on_done))
 
     def advance_kernels(self, position: int) -> None:
-        """The kernels share three cores."""
-        progress = TICK_MILLISECONDS / 1e3 * min(1, 3 / len(self.kernels[position]))
+        """The kernels share three cores, or one per lane."""
+        progress = TICK_MILLISECONDS / 1e3 * min(1, max(3, self.options.lanes) / len(self.kernels[position]))
         kernels = [(seconds - progress, on_done) for seconds, on_done in self.kernels[position]]
         self.kernels[position] = [each for each in kernels if each[0] > 0]
         for seconds, on_done in kernels:
@@ -259,12 +273,23 @@ class Model:
             for run_id in batch.core_ids.keys() - decision.run_ids:
                 self.core.cancel_run(batch.core_ids[run_id])
 
+    def choose_lane(self) -> int:
+        """As `GroupMemory.choose_lane`."""
+        run_counts = Counter[int]()
+        for batch in self.batches:
+            count = batch.load.pending_run_count
+            run_counts[batch.load.lane] += batch.slice_count if count is None else count
+        return min(range(self.options.lanes), key=run_counts.__getitem__)
+
     def has_capacity(self) -> bool:
         loads = [
             BatchLoad(each.load.unstarted_fraction, False, each.slice_count / self.options.batch_slices)
             for each in self.batches
         ]
-        return len(loads) < self.options.batch_limit and admits_batch(loads)
+        options, runs = self.options, [each.load.pending_run_count for each in self.batches]
+        freed_count = sum(1 - count / options.batch_slices for count in runs if count is not None)
+        held_count = len(loads) + 1 - options.run_memory_fraction * freed_count
+        return held_count <= options.batch_limit and admits_batch(loads, options.lanes)
 
     def get_loop_seconds(self) -> np.ndarray:
         return np.array([self.core.get_busy_milliseconds(position) for position in POSITIONS]) / 1e3
@@ -276,7 +301,8 @@ class Model:
     def run_pass(self, kill_delay_seconds: float = np.inf) -> dict[str, object]:
         options, events = self.options, (ctypes.c_int * 2**21)()
         slice_count = -(-options.million_rows * 10**6 // (self.group.block_row_count * options.blocks))
-        sizes = [len(each) for each in np.array_split(range(slice_count), -(-slice_count // options.batch_slices))]
+        batch_count = count_batches(slice_count, 1, options.batch_slices, options.lanes * options.fills_lanes)
+        sizes = [len(each) for each in np.array_split(range(slice_count), batch_count)]
         sent_megabytes, intervals = [self.core.get_sent_megabytes()], list[tuple[int, int]]()
         start_time, earlier_run_count, self.decision_seconds = self.now, len(self.runs), 0.0
         earlier_loop_seconds, uplink_megabytes = self.get_loop_seconds(), [self.get_uplink_megabytes()]
@@ -321,6 +347,7 @@ class Model:
             "slow_leader_count": self.pool.find_slow_leaders(self.now, SLOW_SPEED).bit_count(),
             "uplink_utilization": round(uplink_seconds / (self.now - start_time), 3),
             "uplink_percent_by_10_seconds": list(map(round, percentages)),
+            "megabytes_per_second": list(map(round, rates)),
             "megabytes_per_second_by_5_seconds": [round(rates[i : i + 5].mean()) for i in range(0, len(rates), 5)],
         }
 
@@ -347,6 +374,10 @@ def create_parser() -> argparse.ArgumentParser:
         ("round-trip-ms", 2, "between workers"),
         ("prologue-seconds", 3.5, "of a batch on the median machine"),
         ("batch-limit", 5, "the batches that fit the memory"),
+        ("run-memory-fraction", 0.0, "of a batch's memory, which is freed as its runs finish"),
+        ("starting-limit", 99, "batches of all lanes in their first steps; production has no limit"),
+        ("lanes", 1, "each with an event loop per worker"),
+        ("fills-lanes", 1, "0: the number of batches is not a multiple of the lanes"),
         ("link-factor", 0.9, "multiplies the rates of plain TCP"),
         ("cpu-factor", 1.0, "multiplies all CPU times"),
         ("loop-factor", 1.2, "multiplies the event loop's CPU times"),

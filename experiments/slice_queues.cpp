@@ -1,6 +1,7 @@
 // The workers of slice_model.py: links, event loops, leaders and followers, advanced in ticks of 1 ms.
 // A connection carries one frame at a time. Each direction of a link is shared equally by its busy connections.
 // A frame between two sites uses their uplinks instead of the workers' links.
+// Each lane has its own connections and event loops.
 #include <algorithm>
 #include <deque>
 #include <queue>
@@ -12,10 +13,10 @@ constexpr double TICK = 1e-3;
 enum { REPLY = 0, REQUEST = 1, SHARES = 2, SEEDS = 4, PADS = 8 };
 struct Options {
     double size, quorum, seed_count, step_count, request_window, frames_per_missed_step, delay_ticks;
-    double receive_seconds, send_seconds, start_seconds, replay_factor, site_size, seeds_departed_workers;
+    double receive_seconds, send_seconds, start_seconds, replay_factor, site_size, seeds_departed_workers, lane_count;
 } options;
 struct Step { double reply_bytes, dealt_bytes, apply_seconds, seed_seconds, reply_seconds, leader_seconds; };
-struct Frame { int run; float bytes; short sender, receiver, step; char flags, pending_links; };
+struct Frame { int run; float bytes; short sender, receiver, step; char flags, pending_links, lane; };
 template <class T> struct Entry {
     double key; T value;
     bool operator<(const Entry &other) const { return key > other.key; }
@@ -23,13 +24,17 @@ template <class T> struct Entry {
 template <class T> using Heap = priority_queue<Entry<T>>;
 struct Link { double rate, served = 0, total_bytes = 0; Heap<int> connections; };
 struct Site { Link up, down; };
-struct Worker {
-    Link up, down;
-    double slowness, credit = 0, frame_count = 0, seeded_count = 0, explicit_count = 0, busy_seconds = 0;
-    bool is_paused = false, is_down = false, has_departed = false;
+struct Loop {
+    double credit = 0, frame_count = 0;
     deque<Frame> inbox;
     Heap<int> queue;
     vector<int> computing_runs;
+};
+struct Worker {
+    Link up, down;
+    double slowness, seeded_count = 0, explicit_count = 0, busy_seconds = 0;
+    bool is_paused = false, is_down = false, has_departed = false;
+    vector<Loop> loops;
 };
 struct Follower {
     double arrival = 0;
@@ -37,7 +42,7 @@ struct Follower {
     bool is_started = false, is_queued = false, has_result = false;
 };
 struct Run {
-    int leader, step = 0;
+    int leader, lane, step = 0;
     double compute_seconds = 0;
     bool is_cancelled = false;
     vector<Follower> followers;
@@ -63,10 +68,11 @@ void start_frame(int index) {
         link->connections.push({link->served + frame.bytes, index});
 }
 
-void send_frame(int sender, int receiver, int run, int step, int flags, double bytes) {
+void send_frame(int sender, int receiver, int run, int step, int flags, double bytes, int lane = 0) {
+    if (flags != PADS) lane = runs[run].lane;
     if (workers[receiver].is_down) return;
-    Frame frame{run, float(bytes + 100), short(sender), short(receiver), short(step), char(flags), 2};
-    int index = sender * group_size + receiver;
+    Frame frame{run, float(bytes + 100), short(sender), short(receiver), short(step), char(flags), 2, char(lane)};
+    int index = (lane * group_size + sender) * group_size + receiver;
     sent_bytes += bytes;
     connections[index].push_back(frame);
     if (connections[index].size() == 1) start_frame(index);
@@ -105,7 +111,7 @@ void schedule_follower(int position, int id) {
     int count = count_missed_steps(runs[id], follower);
     if (follower.is_queued || count < 0) return;
     follower.is_queued = true;
-    workers[position].queue.push({compute_rank(id, position, count), id});
+    workers[position].loops[runs[id].lane].queue.push({compute_rank(id, position, count), id});
 }
 
 double advance_follower(int position, int id) {
@@ -154,7 +160,7 @@ void receive_frame(Worker &worker, Frame frame) {
     if (run.is_cancelled) return;
     if (frame.flags != REPLY) {
         Follower &follower = run.followers[frame.receiver];
-        follower.arrival = ++worker.frame_count;
+        follower.arrival = ++worker.loops[run.lane].frame_count;
         worker.seeded_count += bool(frame.flags & SEEDS), worker.explicit_count += bool(frame.flags & SHARES);
         if (frame.flags != REQUEST) follower.dealt_count = frame.step + 1;
         if (frame.flags & REQUEST) follower.requested = frame.step + (frame.flags != REQUEST);
@@ -166,7 +172,7 @@ void receive_frame(Worker &worker, Frame frame) {
         run.replies.push_back(frame.sender);
         if (run.replies.size() != options.quorum) return;
         run.compute_seconds = steps[run.step].leader_seconds * worker.slowness;
-        worker.computing_runs.push_back(frame.run);
+        worker.loops[run.lane].computing_runs.push_back(frame.run);
     } else if (run.step < step_count && follower.known_request < run.step) {
         follower.known_request = run.step;
         send_frame(run.leader, frame.sender, frame.run, run.step, REQUEST, 0);
@@ -174,23 +180,23 @@ void receive_frame(Worker &worker, Frame frame) {
 }
 
 // Return the CPU time of the event loop's next task, or 0 if it has none.
-double run_task(int position) {
+double run_task(int position, Loop &loop) {
     Worker &worker = workers[position];
-    if (!worker.inbox.empty()) {
-        receive_frame(worker, worker.inbox.front());
-        worker.inbox.pop_front();
+    if (!loop.inbox.empty()) {
+        receive_frame(worker, loop.inbox.front());
+        loop.inbox.pop_front();
         return options.receive_seconds;
     }
-    for (int id : worker.computing_runs)
+    for (int id : loop.computing_runs)
         if (runs[id].compute_seconds <= 0) {
-            erase(worker.computing_runs, id);
+            erase(loop.computing_runs, id);
             advance_leader(id);
             return options.send_seconds;
         }
     double seconds = 0;
-    while (!seconds && !worker.queue.empty()) {
-        auto [rank, id] = worker.queue.top();
-        worker.queue.pop();
+    while (!seconds && !loop.queue.empty()) {
+        auto [rank, id] = loop.queue.top();
+        loop.queue.pop();
         int count = count_missed_steps(runs[id], runs[id].followers[position]);
         if (count >= 0 && compute_rank(id, position, count) <= rank) seconds = advance_follower(position, id);
         runs[id].followers[position].is_queued = false;
@@ -203,14 +209,16 @@ extern "C" {
 void configure_model(Options *values, Step *step_values, double *worker_values) {
     options = *values, group_size = options.size, step_count = options.step_count;
     steps.assign(step_values, step_values + step_count);
-    workers.resize(group_size), connections.resize(group_size * group_size), delayed_frames.resize(options.delay_ticks + 1);
+    workers.resize(group_size), delayed_frames.resize(options.delay_ticks + 1);
+    connections.resize(options.lane_count * group_size * group_size);
+    for (Worker &worker : workers) worker.loops.resize(options.lane_count);
     sites.resize(group_size / options.site_size);
     for (Worker &worker : workers)
         worker.up.rate = *worker_values++, worker.down.rate = *worker_values++, worker.slowness = *worker_values++;
 }
 
-int start_run(int leader) {
-    runs.push_back({.leader = leader, .followers = vector<Follower>(group_size),
+int start_run(int leader, int lane) {
+    runs.push_back({.leader = leader, .lane = lane, .followers = vector<Follower>(group_size),
                     .is_seeded = vector<bool>(group_size * step_count)});
     for (Follower &follower : runs.back().followers) follower.requested = 0;
     return runs.size() - 1;
@@ -218,7 +226,7 @@ int start_run(int leader) {
 
 void start_follower(int position, int id) {
     runs[id].followers[position].is_started = true;
-    runs[id].followers[position].arrival = ++workers[position].frame_count;
+    runs[id].followers[position].arrival = ++workers[position].loops[runs[id].lane].frame_count;
     schedule_follower(position, id);
 }
 
@@ -228,7 +236,8 @@ void set_paused(int position, int is_paused) {
     if (worker.is_paused && !is_paused) {
         vector<unsigned> ranks(group_size);
         generate(ranks.begin(), ranks.end(), ref(generator));
-        ranges::stable_sort(worker.inbox, {}, [&](const Frame &frame) { return ranks[frame.sender]; });
+        for (Loop &loop : worker.loops)
+            ranges::stable_sort(loop.inbox, {}, [&](const Frame &frame) { return ranks[frame.sender]; });
     }
     worker.is_paused = is_paused;
 }
@@ -237,7 +246,7 @@ void set_down(int position, int has_departed) { workers[position].is_down = true
 void set_uplink(int site, int kilobytes_per_second) { sites[site].up.rate = sites[site].down.rate = 1e3 * kilobytes_per_second; }
 int get_uplink_megabytes(int site) { return max(sites[site].up.total_bytes, sites[site].down.total_bytes) / 1e6; }
 void cancel_run(int id) { runs[id].is_cancelled = true; }
-void send_pads(int dealer, int receiver, int epoch, int bytes) { send_frame(dealer, receiver, epoch, 0, PADS, bytes); }
+void send_pads(int dealer, int receiver, int epoch, int bytes, int lane) { send_frame(dealer, receiver, epoch, 0, PADS, bytes, lane); }
 int get_step(int id) { return runs[id].step; }
 int get_seeded_count(int position) { return workers[position].seeded_count; }
 int get_explicit_count(int position) { return workers[position].explicit_count; }
@@ -253,16 +262,18 @@ int advance_time(int tick_count, int *output) {
         auto &frames = delayed_frames[++tick % delayed_frames.size()];
         shuffle(frames.begin(), frames.end(), generator);
         ranges::stable_sort(frames, {}, &Frame::step);
-        for (Frame frame : frames) workers[frame.receiver].inbox.push_back(frame);
+        for (Frame frame : frames) workers[frame.receiver].loops[frame.lane].inbox.push_back(frame);
         frames.clear();
         for (int position = 0; position < group_size; position++) {
             Worker &worker = workers[position];
             if (worker.is_paused) continue;
-            for (int id : worker.computing_runs) runs[id].compute_seconds -= TICK;
-            for (worker.credit += TICK; worker.credit > 0;) {
-                double seconds = run_task(position) * worker.slowness;
-                worker.busy_seconds += seconds;
-                worker.credit = seconds ? worker.credit - seconds : 0;
+            for (Loop &loop : worker.loops) {
+                for (int id : loop.computing_runs) runs[id].compute_seconds -= TICK;
+                for (loop.credit += TICK; loop.credit > 0;) {
+                    double seconds = run_task(position, loop) * worker.slowness;
+                    worker.busy_seconds += seconds;
+                    loop.credit = seconds ? loop.credit - seconds : 0;
+                }
             }
         }
     }
