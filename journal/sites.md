@@ -60,7 +60,7 @@ etcd itself dials only public addresses, so two members behind one gateway are r
 
 `cluster check` runs on each host with that host's certificates, and so works when nothing else does. Its first design was a complete connection, but a peer sends on a worker's *newest* connection,
 so that would have taken frames from a running job. The probe ends after the TLS handshake, which the peer never registers. It pads the ClientHello to 9 kB, so a path that drops full-size packets fails it,
-although a plain handshake may pass. It cannot see the peer's verdict on its own certificate, such as a revocation, or the protocol version. The check with a profile shows their effect.
+although a plain handshake may pass. It has since been [extended](site-status.md#cluster-check-tried-as-an-operator) to the peer's verdict on its own certificate.
 
 ## State of the patch
 
@@ -98,11 +98,9 @@ In this order. Every step should be measured with `python -m tests.sites`. The m
    A slow site then leads nothing, and follows in as many runs as it can. `limit_machine` must then stop pacing all workers by the slowest site.
 4. **Latency.** At 80 ms, `job create` took 26 s, a first `job status` 28 s and a small upload 50 s in the first trial; the targets are 3, 2 and 15 s. Count the sequential etcd requests of each in the simulation first.
    The suspected cause is consecutive majority reads under the view's lock. One transaction can read all ranges at one revision, and concurrent callers can share the next refresh. k-means++ and reseeding need half their hops.
-5. **Status by site.** Heartbeats already have `connected_peers`. Add each worker's sent bytes and late answers, and aggregate them by `find_site` in `ClusterStatus` and in metrics with a `site` label.
-   The margin must subtract the workers that `BrokenLinks` would omit. Estimate the finish from the recent rate, show the start's progress, count repeated runs, and alert on a paused job, a slow site and a predicted miss.
-   A worker still logs a stale generation as "disk operation failed".
+5. **Status by site** is [built](site-status.md).
 6. **Repair by site.** One repair costs about as much for one target as for several, so a returning worker should wait briefly for the rest of its site, and all should share one repair. Cap it at a tenth of the site's uplink while a job runs.
 7. **Two runs on separate machines:** one group of 150 at ten sites through 20 iterations while a site is lost, wiped and repaired; and 1,000 workers.
 
-Smaller gaps: `choose_groups` ignores the operators' limit, so 1,000 workers of ten operators need `--group-size 150`. `cluster check` tests no disk space and no throughput, and reports links to replaced workers.
+Smaller gaps: `choose_groups` ignores the operators' limit, so 1,000 workers of ten operators need `--group-size 150`.
 The harness's faults start before the job; `SiteNetwork` can change during one, but the command has no option for that.

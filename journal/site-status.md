@@ -1,0 +1,90 @@
+# Status by site, and the finish estimate
+
+With two of ten sites throttled, a job took three times as long while every worker showed ready. A partition of two sites used all the slack while the margin showed 2.
+The estimate extrapolated the time since the seal, so after k-means++ it said 10 minutes with 22 s left.
+
+All runs below used real processes in `tests/sites/` on a busy machine, once each. They are indications.
+
+## What is measured
+
+| Option | Verdict |
+|---|---|
+| The fraction of steps in which a follower gets seeds, or misses the quorum | Not built. Some T or S workers always do, so the furthest healthy site looks like a throttled one. It exists only for slices, and only on the coordinator that drives the group. |
+| Each reply's delay at its leader | Not built. It adds work to every frame, and says nothing about lockstep tasks, transfers or repairs. |
+| Probe frames behind the data | Not built. An idle cluster of 1,000 workers would send 75,000 more frames a second, and every seeded simulation would change. |
+| **TCP's counters** | Chosen. Two system calls per connection every 2 s, no new frame, and nothing on the path of a frame. Byte counts and times are all that a listener on the link sees too. |
+
+`TCP_INFO` gives the acknowledged bytes, and `TIOCOUTQ` with the transport's queue gives the backlog. Their ratio is the time that a byte waits (Little's law).
+Each worker averages both over 15 s, and reports the traffic-weighted median link to each site: a sum would be decided by the backlog to one paused peer.
+The coordinator takes the median over a site's outgoing links and over its incoming ones, and the greater of the two. It keeps no state, so all coordinators agree.
+
+| Ten sites of two workers, 100 Mbit/s, 30 ms, T = S = 2 | Healthy sites | Throttled sites | Marked slow |
+|---|---|---|---|
+| No fault | 0.2 to 0.85 s | | None |
+| One site at 10 Mbit/s | 0.2 to 1.0 s | 3.2 to 4.3 s | That one, within 10 s of the next pass's start |
+| Two sites | 0.1 to 0.7 s | 1.3 to 6.8 s | Both |
+| One worker paused, in rotation | 0.1 to 0.95 s | | One sample in five marked a site, after the throttled phase |
+
+The reported rates were 4.8 MB/s against 5.1 at the router, which counts headers. The lateness of a healthy site is that of its leaders' bursts, far above the round trip,
+so no absolute limit works, and a site is slow only relative to the median site. That fails if half of the sites are slow; their rates and the estimate still show it.
+
+Two wrong guesses:
+
+- A mean would be quiet from its first sample. But one burst in a link's first sample counts as 2 s of backlog, and marked a healthy site at the start of two runs. A link is now reported after three samples.
+- A throttled site would always be late. During an update, its messages are small, and the mark lapsed for some seconds. So `SiteSlow` averages it over five minutes.
+
+## Failing links
+
+A connection that drops every packet stays open for about 60 s, so `connected_peers` alone is late. The kernel counts unanswered retransmissions and keepalive probes, and the kernel of a paused process answers both.
+Five of the first or two of the second make a link *silent*. A partition of two sites during a job showed as margin 0 after about 14 s. With a further worker stopped, the margin was -1, and the job paused.
+
+The margin subtracts a greedy vertex cover of the failing links, because the scheduler omits one end of each. It is exact for a partition and for isolated workers.
+The scheduler's own margin stays without links: it decides pauses and leases, and connections are missing for a moment after every restart.
+
+## Cost at 1,000 workers
+
+CPU time of the functions on written heartbeats, in six groups:
+
+| | 10 sites | 1,000 sites |
+|---|---|---|
+| Report in each heartbeat | 108 bytes | 2 kB |
+| Margins, for any status | 4 ms; 12 ms with no link up | The same |
+| Sites, for an administrator or a scrape | 2.5 ms | 30 ms; 140 ms with no link up |
+| The same with reports as dictionaries by name, the first version | 15 ms | 260 ms |
+
+A worker needs 5 µs per connection and 2 ms for nine lanes' samples, every 2 s. `--wait-ready` polled 50 times a second, and now waits 1 ms per worker.
+
+## The estimate
+
+| Option | Verdict |
+|---|---|
+| The mean rate since the seal | It includes the start, and every past outage. |
+| The rows of a recent interval | Concurrent batches finish together, so a short interval is noisy. With masks for a part of the passes, the rate halves when they end. |
+| **The median of the last three passes, per predicted byte** | Chosen. The cost model gives the ratios: for the main job, 0.46 with stored masks and 0.86 for the last pass. Labels add 0.03%. |
+
+Errors over the *remaining* time, on six workers, from the end of the first update until the last two passes:
+
+| Job | Pass | During the second pass | Later |
+|---|---|---|---|
+| 7 batches, 6 iterations | 29 s | +11% | -7% to +11% |
+| 2 batches, 20 iterations, masks for 28% | 6 s | +45% | 0% to +14% |
+| 1 batch in an engine, 8 iterations | 12 s | +38% | 0% to +14% |
+
+In the last pass the error was at most 7 s. These small last passes are cheaper than their bytes suggest.
+
+A first version extrapolated a running update without limit. A job that paused in the first update that a restarted coordinator saw was then predicted to need 8 hours for 500 iterations of 0.3 s.
+
+## `cluster check`, tried as an operator
+
+The jobs behind static NAT with two workers per host, behind source NAT and without IPv4 were verified. 26 checks during a job passed, and the job logged no warning.
+
+| Case | Before | Now |
+|---|---|---|
+| A revoked worker | The profile's check pointed at its host, whose check could not see a revocation. | The probe reads the peer's preamble and greeting, and withholds its own greeting, so the peer never registers it. That also shows another release or `cluster.toml`. |
+| A bank whose firewall admits only the coordinators | Only a coordinator was asked. | It connects to every responsive worker. |
+| A host with only a coordinator | It probed the workers' ports, which the documented firewall closes to it. | Only workers probe workers and coordinators. |
+| A replaced worker | Its link failed for ever. | The workers' placement records name it. |
+| Disks | Not checked. A worker with a full disk showed as ready. | The mount, a write and the free space. `cluster status` lists write errors. |
+| A memory limit of a cgroup | Ignored | Counted |
+
+The column "Before" is from reading the code.
