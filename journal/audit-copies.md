@@ -32,8 +32,18 @@ tried. It gets the action `undone`, so that a program which selects `delete` ent
 
 A deleted job has no state to check. There, an entry on more than S workers of a group was seen by every reconciliation, and any other stays marked as unconfirmed.
 
-Two rare histories can still show a dropped change as confirmed, by reasoning: a repetition whose entry is dated earlier than the dropped one, and a later
-increase of the state version that has no entry of its own, as when a lost upload is stored again. Both need a worker that returns with the entry afterwards.
+The first version of that rule showed dropped changes as confirmed in three kinds of history. Each needs a worker that returns with the entry afterwards.
+`tests/simulation/test_dropped_changes.py` has seven cases, which all failed.
+
+| History | Cause | Fix |
+|---|---|---|
+| A repetition is dated earlier than the dropped change | "Later" was decided by the clock | Each entry has the generation number of its transaction, which a session's fence raises above every lost one. A deletion has no fence, so there the settled entry wins. |
+| A lost upload is stored again, or a warm start records its copy, as every nightly job does | That increase of the state version had no entry | It has one, which no listing shows. |
+| An unfinished upload is withdrawn | The withdrawal lists its id like that of an acknowledged one | Its entry claims the upload's subject. |
+
+The number is set after the fence, in the catalog. At the entry's creation it can still equal the dropped one's. Only an entry of an earlier generation, or without
+a fence, is compared with the preceding 30 days, so a normal change reads no more than before.
+Keeping the ids of its changes in the job's record was not built: the last commit, the manifests and the tombstones would need them too, and every digest would change.
 
 ## Segments
 

@@ -13,7 +13,9 @@ HolderAction: TypeAlias = Literal["upload", "reject_upload", "withdraw", "reques
 """Of the holders, only the one that the entry concerns may read it."""
 ClusterAction: TypeAlias = Literal["revoke", "replace_worker", "readmit_worker", "restore", "reconcile"]
 """Only administrators may read these entries."""
-AuditAction: TypeAlias = JobAction | HolderAction | ClusterAction
+InternalAction: TypeAlias = Literal["increase_version"]
+"""No listing shows these entries. Each claims state versions of a job, so that no dropped change seems to have them."""
+AuditAction: TypeAlias = JobAction | HolderAction | ClusterAction | InternalAction
 AuditDetail: TypeAlias = str | int | float | tuple[str, ...] | None
 AuditTime: TypeAlias = Annotated[float, msgspec.Meta(ge=0, lt=10**12)]
 

@@ -36,11 +36,18 @@ class StoredEntry(AuditEntry, frozen=True, kw_only=True, omit_defaults=True):
     """The job's `state_version` before and after the change, if they differ."""
     outcome: Outcome = "confirmed"
     """Has no meaning while the entry is pending."""
+    generation_number: int | None = None
+    """That of the entry's transaction, which sets it. Unlike the time, it orders a dropped change and a later one."""
 
     @property
     def is_change(self) -> bool:
         """Whether the action has changed a record that workers store. No recovery can undo any other."""
         return bool(self.subject or self.state_versions)
+
+    @property
+    def is_fenced(self) -> bool:
+        """Whether the change has a higher `generation_number` than any that the store had lost before it."""
+        return self.job_id is not None and self.action != "delete"
 
 
 def decode_entry(data: bytes) -> StoredEntry | None:

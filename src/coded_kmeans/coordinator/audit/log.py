@@ -4,7 +4,7 @@ import asyncio
 from dataclasses import dataclass, field
 from typing import get_args
 
-from coded_kmeans.api.audit import AuditEntry, AuditPage, JobAction, ListAuditEntries
+from coded_kmeans.api.audit import AuditEntry, AuditPage, InternalAction, JobAction, ListAuditEntries
 from coded_kmeans.api.audit_copies import EncodedEntries, decode_entry, format_pending_name, select_new_entries
 from coded_kmeans.api.records import encode_record
 from coded_kmeans.coordinator.audit.copies import WorkerCopies
@@ -12,10 +12,21 @@ from coded_kmeans.coordinator.audit.outbox import Outbox
 from coded_kmeans.coordinator.audit.outcomes import describe_entry
 from coded_kmeans.coordinator.audit.segment_merge import SegmentMerger
 from coded_kmeans.coordinator.audit.segment_repair import SegmentRepairer
-from coded_kmeans.coordinator.audit.stored_entries import END_KEY, delete_expired_entries, get_values, read_range
+from coded_kmeans.coordinator.audit.stored_entries import (
+    CLOCK_MARGIN_SECONDS,
+    END_KEY,
+    delete_expired_entries,
+    get_values,
+    read_range,
+)
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
-from coded_kmeans.coordinator.state.audit import format_time_key, get_creation_time, write_download_request
+from coded_kmeans.coordinator.state.audit import (
+    format_time_key,
+    get_creation_time,
+    stamp_entries,
+    write_download_request,
+)
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.net.interface import Identity
 
@@ -25,8 +36,6 @@ PAGE_ENTRY_COUNT = 1000
 """The entries that one request scans."""
 PAGE_BYTES = 2**20
 """A page ends with the entry that reaches this size."""
-JOB_CLOCK_MARGIN_SECONDS = 30 * 86400
-"""The search for a job's entries starts this long before its creation, in case the cluster's time was set back."""
 
 
 @dataclass
@@ -42,6 +51,8 @@ class _MergeState:
 
 
 def _may_read(peer: Identity, entry: AuditEntry) -> bool:
+    if entry.action in get_args(InternalAction):
+        return False
     return peer.role == "admin" or entry.action in get_args(JobAction) or (entry.role, entry.identity) == peer
 
 
@@ -50,6 +61,7 @@ class AuditLog:
         self._context, self._copies = context, WorkerCopies(context)
         self._outbox = Outbox(context, self._copies, publisher)
         context.registry.list_attachments = self._outbox.list_attachments
+        context.catalog.prepare_values = lambda values: stamp_entries(values, context.view.generation.number)
         self._state: _MergeState | None = None
         self._merge_lock, self._loop = asyncio.Lock(), asyncio.get_running_loop()
         self._pending_keys: set[str] = set()
@@ -91,6 +103,10 @@ class AuditLog:
             )
         return merged_end
 
+    async def _merge_conflicts(self, state: _MergeState, keys: list[str]) -> bool:
+        """Return whether the store has every entry on which the outcomes of the pending `keys` depend."""
+        return await self._merge_copies(state, self._outbox.find_first_conflict_key(keys), END_KEY) == END_KEY
+
     async def maintain_log(self) -> None:
         """Call this after each change of the view, and at least every MAINTENANCE_SECONDS."""
         self._outbox.track_changes()
@@ -106,7 +122,7 @@ class AuditLog:
         state.merger.remove_unreported_names()
         self._pending_keys.update(context.view.pending_audit_entries)
         state.is_complete |= await self._merge_copies(state, "0", END_KEY) == END_KEY
-        if (keys := self._outbox.list_keys()) and await self._merge_copies(state, min(keys), END_KEY) == END_KEY:
+        if (keys := self._outbox.list_keys()) and await self._merge_conflicts(state, keys):
             self._pending_keys.update(context.view.pending_audit_entries)
             await self._outbox.settle_entries()
             await context.view.refresh()
@@ -122,8 +138,7 @@ class AuditLog:
         state = self._get_state()
         end = await self._merge_copies(state, start, end)
         if keys := [key for key in self._outbox.list_keys() if start <= key < end]:
-            # The outcome of a pending entry depends on the later ones.
-            end = end if await self._merge_copies(state, min(keys), END_KEY) == END_KEY else min(keys)
+            end = end if await self._merge_conflicts(state, keys) else min(keys)
         # The outbox precedes the settled entries, so an entry that moves meanwhile is in at least one of them.
         pending = await self._outbox.encode_outcomes([key for key in self._outbox.list_keys() if start <= key < end])
         entries = get_values(await read_range(self._context.catalog.store, start, end, PAGE_ENTRY_COUNT + 1))
@@ -133,7 +148,7 @@ class AuditLog:
 
     async def read_page(self, peer: Identity, request: ListAuditEntries) -> AuditPage:
         """A page ends before the first segment that is not merged yet, so it may be empty."""
-        since = max(request.since, get_creation_time(self._context, request.job_id) - JOB_CLOCK_MARGIN_SECONDS)
+        since = max(request.since, get_creation_time(self._context, request.job_id) - CLOCK_MARGIN_SECONDS)
         start = max(format_time_key(since), request.cursor)
         end = END_KEY if request.until is None else format_time_key(request.until)
         if start >= end:

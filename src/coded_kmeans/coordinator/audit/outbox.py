@@ -25,11 +25,17 @@ from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.record_versions import get_record_scope
 from coded_kmeans.api.records import CLUSTER_SCOPE, encode_record
 from coded_kmeans.coordinator.audit.copies import WorkerCopies
-from coded_kmeans.coordinator.audit.outcomes import has_conflict, is_in_effect
-from coded_kmeans.coordinator.audit.stored_entries import END_KEY, find_first_retained_key, read_range
+from coded_kmeans.coordinator.audit.outcomes import is_in_effect, is_superseded
+from coded_kmeans.coordinator.audit.stored_entries import (
+    CLOCK_MARGIN_SECONDS,
+    END_KEY,
+    find_first_retained_key,
+    read_range,
+)
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.recovery.record_table import ExpectedRecords
+from coded_kmeans.coordinator.state.audit import format_time_key
 from coded_kmeans.coordinator.state.catalog import AUDIT_PREFIX, PENDING_AUDIT_PREFIX, TRANSACTION_SIZE
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
@@ -186,8 +192,20 @@ class Outbox:
             return "confirmed"  # A recovery drops only a change that at most S members of each group hold.
         return "confirmed" if self._count_record_copies(key, entry) >= context.read_quorum else "unconfirmed"
 
+    def find_first_conflict_key(self, keys: Iterable[str]) -> str:
+        """Return a lower bound on `keys`, and on the keys of the entries that can supersede those pending ones."""
+        pending, generation_number = self._get_entries(), self._context.view.generation.number
+
+        def find_bound(key: str) -> str:
+            entry = pending[key].entry
+            if not entry.is_change or (entry.is_fenced and entry.generation_number == generation_number):
+                return key
+            return format_time_key(max(entry.time - CLOCK_MARGIN_SECONDS, 0))
+
+        return min(map(find_bound, keys))
+
     async def _list_conflicting_keys(self, entries: Mapping[str, StoredEntry], keys: Iterable[str]) -> set[str]:
-        """Return those of `keys` that conflict with a later one of `entries`, or of the store's confirmed entries."""
+        """Return those of `keys` that one of `entries`, or of the store's confirmed entries, supersedes."""
         if not (keys := [key for key in keys if entries[key].is_change]):
             return set()
         subjects, job_keys = defaultdict(list), defaultdict(list)
@@ -196,24 +214,24 @@ class Outbox:
             job_keys[entries[key].job_id if entries[key].state_versions else None].append(key)
         conflicting_keys: set[str] = set()
 
-        def compare_entry(other_key: str, other: StoredEntry) -> None:
+        def compare_entry(other_key: str, other: StoredEntry, is_settled: bool) -> None:
             for key in subjects.get(other.subject, []) + job_keys.get(other.job_id or "", []):
-                if key < other_key and has_conflict(entries[key], other):
+                if is_superseded(key, entries[key], other_key, other, is_settled):
                     conflicting_keys.add(key)
 
         for key, entry in entries.items():
-            compare_entry(key, entry)
-        start = min(keys)
+            compare_entry(key, entry, is_settled=False)
+        start = self.find_first_conflict_key(keys)
         while start:
             page = await read_range(self._context.catalog.store, start, END_KEY, CONFLICT_SCAN_ENTRY_COUNT + 1)
             for stored in page:
                 if (other := decode_entry(stored.value)) and other.outcome == "confirmed":
-                    compare_entry(stored.key, other)
+                    compare_entry(stored.key, other, is_settled=True)
             start = page[-1].key if len(page) > CONFLICT_SCAN_ENTRY_COUNT else ""
         return conflicting_keys
 
     async def encode_outcomes(self, keys: Collection[str]) -> EncodedEntries:
-        """Return the entries of `keys` with their current outcomes. The store must have every later settled entry."""
+        """Return the entries of `keys` with their current outcomes. The store must have every entry that conflicts."""
         pending, view = self._get_entries(), self._context.view
         entries = {key: replace(pending[key].entry, outcome=self._find_outcome(key, pending[key])) for key in keys}
         effective = {key: pending[key].entry for key in self.list_keys() if is_in_effect(view, pending[key].entry)}

@@ -1,7 +1,7 @@
 """Decides whether the change of a pending entry is in effect, since a recovery may have dropped it.
 
 A change that was dropped can seem to be in effect because a later one has taken its place. That one has a conflicting
-entry, which is as durable as the change itself.
+entry, which is as durable as the change itself. So every increase of a job's `state_version` needs an entry.
 """
 
 from typing import cast
@@ -47,6 +47,14 @@ def has_conflict(entry: StoredEntry, other: StoredEntry) -> bool:
         if max(starts) < min(ends):
             return True
     return bool(entry.subject) and entry.subject == other.subject
+
+
+def is_superseded(key: str, entry: StoredEntry, other_key: str, other: StoredEntry, is_other_settled: bool) -> bool:
+    """Return whether `other` proves that the change of the pending `entry` was dropped."""
+    if key == other_key or not has_conflict(entry, other):
+        return False
+    is_earlier = (entry.generation_number or 0, key) < (other.generation_number or 0, other_key)
+    return is_earlier or (is_other_settled and not entry.is_fenced)
 
 
 def describe_entry(entry: StoredEntry) -> AuditEntry:

@@ -11,6 +11,8 @@ from coded_kmeans.metadata.interface import Entry, MetadataStore
 RETENTION_SECONDS = 3653 * 86400
 WINDOW_DAYS = (1 / 8, 1, 8, 64, 512)
 """A range is read in these growing time windows, because etcd visits every key of a range, whatever the limit."""
+CLOCK_MARGIN_SECONDS = 30 * 86400
+"""A search for the entries that followed an event starts this long before it, in case the time was set back."""
 END_KEY = "a"
 """Greater than the key of every entry, and less than the rest of PENDING_AUDIT_PREFIX."""
 

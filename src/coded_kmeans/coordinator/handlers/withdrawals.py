@@ -6,10 +6,10 @@ job's record. Each upload under a name has its own id, so a delayed request neve
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.records import WITHDRAWAL_CAPACITY, Withdrawal
+from coded_kmeans.api.records import WITHDRAWAL_CAPACITY, Withdrawal, format_manifest_name
 from coded_kmeans.api.upload_requests import WithdrawUpload
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.state.audit import create_job_entry
+from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import format_manifest_key
 from coded_kmeans.coordinator.state.lifecycle import check_before_cutoff, end_stagings, read_progress
 from coded_kmeans.coordinator.state.progress import JobProgress
@@ -43,7 +43,7 @@ async def withdraw_upload(context: Context, holder: str, request: WithdrawUpload
         if len(own) >= max(WITHDRAWAL_CAPACITY - len(job.withdrawals), 1):
             raise InvalidInputError(f"holder {holder!r} has reached its limit of {len(own)} withdrawals from this job")
         fence = await read_job_fence(context, job.job_id, request.revision, holder, name)
-        records = fence.create_records()
+        records, subject = fence.create_records(), ""
         if manifest := progress.find_manifest(holder, name):
             job = replace(job, row_count=job.row_count - manifest.row_count).add_withdrawal(Withdrawal.create(manifest))
             records[format_manifest_key(job.job_id, holder, name)] = None
@@ -52,6 +52,8 @@ async def withdraw_upload(context: Context, holder: str, request: WithdrawUpload
             withdrawal = Withdrawal(staging.upload_id, holder, upload.fingerprint, upload.row_count)
             job = job.add_withdrawal(replace(withdrawal, content_digest=upload.content_digest, key_id=upload.key_id))
             records |= discard_staging(staging)
-        records |= create_job_entry(context, Identity("holder", holder), "withdraw", progress.job, job, name=name)
+            subject = format_manifest_name(job.job_id, withdrawal)  # It excludes an acknowledgement of that upload.
+        actor, state_versions = Identity("holder", holder), (progress.job.state_version, job.state_version)
+        records |= create_entry(context, actor, "withdraw", job.job_id, subject, state_versions, name=name)
         if await end_stagings(context, progress, job, [staging] if staging else [], records, fence.conditions):
             return

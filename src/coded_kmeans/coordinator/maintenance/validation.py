@@ -11,7 +11,7 @@ from coded_kmeans.api.records import Manifest, Withdrawal, format_manifest_name
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.tasks import ValidateTask
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.state.audit import create_entry
+from coded_kmeans.coordinator.state.audit import create_entry, create_version_entry
 from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, REVOCATION_PREFIX, TaskKey, format_manifest_key
 from coded_kmeans.coordinator.state.lifecycle import end_stagings
 from coded_kmeans.coordinator.state.progress import JobProgress
@@ -145,6 +145,7 @@ async def acknowledge_upload(context: Context, progress: JobProgress, staging: S
     records = {staging.format_key(): None, format_manifest_key(job.job_id, staging.holder, upload.name): manifest}
     subject = format_manifest_name(job.job_id, manifest)
     entry = create_entry(context, holder, "upload", job.job_id, subject, name=upload.name, row_count=upload.row_count)
+    entry |= create_version_entry(context, progress.job, job)
     fence = {PLACEMENT_KEY: placement_revision, REVOCATION_PREFIX + revocation_id: 0}
     await end_stagings(context, progress, job, [staging], {**records, **entry}, fence)
     return True

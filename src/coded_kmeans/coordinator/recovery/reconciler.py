@@ -24,7 +24,7 @@ from coded_kmeans.coordinator.recovery.machine import activate_generation
 from coded_kmeans.coordinator.recovery.record_merge import JobMerge, Votes, Writes, list_unconfirmed_keys, merge_cluster
 from coded_kmeans.coordinator.recovery.record_reader import RecordReader
 from coded_kmeans.coordinator.recovery.record_table import RecordBitmaps, RecordTable
-from coded_kmeans.coordinator.state.audit import create_entry
+from coded_kmeans.coordinator.state.audit import create_entry, stamp_entries
 from coded_kmeans.coordinator.state.catalog import (
     GENERATION_KEY,
     JOB_PREFIX,
@@ -150,8 +150,10 @@ class Reconciler:
             with contextlib.suppress(UnavailableError):
                 await self._context.catalog.store.renew_lease(lease)
 
-    async def _apply_writes(self, writes: Writes, revision: int) -> None:
-        if not await self._context.catalog.write_in_chunks({GENERATION_KEY: revision}, encode_records(writes)):
+    async def _apply_writes(self, writes: Writes, revision: int, generation_number: int = 0) -> None:
+        """`generation_number` is for the audit entries of changes among `writes`."""
+        values = stamp_entries(encode_records(writes), generation_number)
+        if not await self._context.catalog.write_in_chunks({GENERATION_KEY: revision}, values):
             raise UnavailableError("the metadata changed during the reconciliation")
 
     async def _evaluate_reports(
@@ -246,7 +248,7 @@ class Reconciler:
         for job_id in sorted(records.keys() - {CLUSTER_SCOPE}):
             if table.is_divergent(job_id, records[job_id]):
                 merge = JobMerge(context, job_id, Votes(records[job_id], table.get_records(job_id)), self._reader)
-                await self._apply_writes(writes := await merge.compute_writes(), revision)
+                await self._apply_writes(writes := await merge.compute_writes(), revision, evidence.ballot_number + 1)
                 merged_jobs[job_id] = writes[JOB_PREFIX + job_id]
                 logger.info("job %s: recovered from the workers' records", job_id)
         return merged_jobs

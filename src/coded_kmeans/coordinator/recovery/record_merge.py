@@ -23,6 +23,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.placement_merge import select_placement
 from coded_kmeans.coordinator.recovery.record_reader import RecordReader
 from coded_kmeans.coordinator.recovery.record_table import RecordBitmaps
+from coded_kmeans.coordinator.state.audit import create_version_entry
 from coded_kmeans.coordinator.state.catalog import (
     JOB_PREFIX,
     PLACEMENT_KEY,
@@ -149,6 +150,8 @@ class JobMerge:
         writes = await self._list_deletions("manifest/", "commit/", *(() if is_seal_stored else ("result/", "copy/")))
         writes |= {format_manifest_key(job_id, each.holder, each.name): each for each in manifests}
         writes |= {format_commit_key(job_id, each.iteration): each for each in commits}
+        if latest and not seal:  # A seal that is ahead of `latest` has the entries of its own changes.
+            writes |= create_version_entry(context, latest, job)
         return writes | await self._merge_stagings(job, manifests) | {JOB_PREFIX + job_id: job}
 
     async def _merge_stagings(self, job: JobRecord, manifests: tuple[Manifest, ...]) -> Writes:

@@ -5,13 +5,14 @@ the job's prefix, so entries outlast the job. See journal/audit-log.md.
 """
 
 import secrets
+from collections.abc import Mapping
 from typing import TypeAlias
 
 import msgspec
 
 from coded_kmeans.api.audit import AuditAction, AuditDetail
-from coded_kmeans.api.audit_copies import TIME_DIGIT_COUNT, StoredEntry
-from coded_kmeans.api.records import JobRecord
+from coded_kmeans.api.audit_copies import TIME_DIGIT_COUNT, StoredEntry, decode_entry
+from coded_kmeans.api.records import JobRecord, encode_record
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import PENDING_AUDIT_PREFIX, TOMBSTONE_PREFIX, format_throttle_prefix
 from coded_kmeans.errors import NotFoundError, UnavailableError
@@ -107,6 +108,23 @@ def create_job_entry(
     state_versions = (previous.state_version, version) if version > previous.state_version else None
     subject = "closure" if previous.accepts_uploads and not job.accepts_uploads else ""
     return create_entry(context, actor, action, job.job_id, subject, state_versions, **details)
+
+
+def create_version_entry(context: Context, previous: JobRecord, job: JobRecord) -> Records:
+    """Return the unlisted entry for an increase of `state_version` that no other entry claims, if there is one."""
+    if job.state_version == previous.state_version:
+        return {}
+    return create_entry(context, None, "increase_version", job.job_id, "", (previous.state_version, job.state_version))
+
+
+def stamp_entries(values: Mapping[str, bytes | None], generation_number: int) -> dict[str, bytes | None]:
+    """Return the writes `values`, with `generation_number` in each new entry of a change."""
+    stamped = dict(values)
+    for key, value in values.items():
+        entry = decode_entry(value) if value and key.startswith(PENDING_AUDIT_PREFIX) else None
+        if entry and entry.is_change and entry.generation_number is None:
+            stamped[key] = encode_record(msgspec.structs.replace(entry, generation_number=generation_number))
+    return stamped
 
 
 async def create_throttled_entry(

@@ -224,6 +224,8 @@ class Catalog:
         self.store = store
         self.fence_write: WriteFence | None = None
         """Applies to the transactions that have no condition on GENERATION_KEY."""
+        self.prepare_values: Callable[[Mapping[str, bytes | None]], Mapping[str, bytes | None]] = lambda values: values
+        """Returns what a transaction writes. It is called after the fence."""
         self.written = ChangeSignal()
         self.written_version = 0
         """The highest revision that this process has given VERSION_KEY since the view last took it."""
@@ -272,7 +274,7 @@ class Catalog:
         fence_write, previous_fence = None if GENERATION_KEY in conditions else self.fence_write, None
         # Callers interpret a failure by their own conditions, so one of the fence is retried.
         while (fence := await fence_write(values) if fence_write else {}) != previous_fence:
-            if revision := await self._transact({**conditions, **fence}, values, lease):
+            if revision := await self._transact({**conditions, **fence}, self.prepare_values(values), lease):
                 return revision
             previous_fence = fence
         return None

@@ -26,6 +26,7 @@ from coded_kmeans.coordinator.state.audit import (
     create_entry,
     create_job_entry,
     create_throttled_entry,
+    create_version_entry,
     get_entry_time,
 )
 from coded_kmeans.coordinator.state.catalog import (
@@ -133,7 +134,8 @@ async def seal_closed_job(context: Context, progress: JobProgress) -> None:
     if job.state == "open" and (excluded_holders := select_participants(job, progress.manifests).excluded_holders):
         await _exclude_uploads(context, progress, excluded_holders[0])
     else:
-        await context.catalog.write_job(job, progress.revision, _create_failure_entry(context, progress.job, job))
+        entry = _create_failure_entry(context, progress.job, job) or create_version_entry(context, progress.job, job)
+        await context.catalog.write_job(job, progress.revision, entry)
 
 
 async def _exclude_uploads(context: Context, progress: JobProgress, holder: str) -> None:

@@ -8,6 +8,7 @@ from coded_kmeans.api.job_references import parse_job_reference
 from coded_kmeans.api.records import WarmStart
 from coded_kmeans.api.requests import CreateJob
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.audit import create_version_entry
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, TaskResult
 from coded_kmeans.coordinator.state.job_names import list_matching_jobs
 from coded_kmeans.coordinator.state.progress import JobProgress
@@ -67,7 +68,8 @@ async def record_copy(context: Context, result: TaskResult, fence: Mapping[str, 
             return
         warm_start = replace(job.warm_start, copy_id=result.attempt_id)
         job = replace(job, warm_start=warm_start, state_version=job.state_version + 1)
-        is_written = await context.catalog.write_job(job, progress.revision, fence=fence)
+        records = create_version_entry(context, progress.job, job)
+        is_written = await context.catalog.write_job(job, progress.revision, records, fence)
         entry = await context.catalog.store.get(key)
         if not is_written and entry and entry.revision == progress.revision:
             return  # Another coordinator has the group's lease.
