@@ -1,11 +1,14 @@
 """Real etcd members with an absent volume, an earlier disk, or the disk of another store."""
 
+import errno
 import shutil
 import socket
 import subprocess
 import sys
+import time
 from contextlib import suppress
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -14,6 +17,8 @@ from coded_kmeans.cli.commands import cluster as cluster_commands
 from coded_kmeans.cluster import etcd_supervisor
 from coded_kmeans.cluster.etcd import post_request
 from coded_kmeans.cluster.launcher import MemberStartError
+from coded_kmeans.coordinator.state.audit import format_time_key
+from coded_kmeans.coordinator.state.catalog import AUDIT_PREFIX
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.metadata.etcd import EtcdStore
 from tests.coordinator.support import ROWS, start_cluster
@@ -227,6 +232,43 @@ def test_store_returns_after_a_stale_member_with_its_ids_has_started_first(
             cluster.launcher.start(detach=False)
     cluster.launcher.start(detach=False)
     assert_one_store(cluster)
+
+
+def test_audit_log_of_an_earlier_release_survives_a_stale_member_that_starts_first_and_a_later_loss(
+    cluster, tmp_path, short_member_timeout, short_store_timeout
+):
+    audit_keys = [f"{AUDIT_PREFIX}{format_time_key(time.time() + index)}-{index:016x}" for index in range(21)]
+    replace_store(cluster, "old", audit_keys[0])
+    raise_term(cluster)
+    cluster.kill_member(2)
+    cluster.save_disk(2, tmp_path / "disk")
+    replace_store(cluster, *audit_keys[1:])
+    time.sleep(0.2)  # The interval in which etcd commits its database.
+    kill_members(cluster)
+    cluster.restore_disk(2, tmp_path / "disk")
+    marker_path = cluster.launcher.directory / "metadata/bootstrapped"
+    for hidden_indexes in ((0, 1), (1, 2), (0, 2)):
+        marker_path.write_text("")  # Each host has its own.
+        with cluster.hide_members(*hidden_indexes), suppress(MemberStartError):
+            cluster.launcher.start(detach=False)
+    for _ in range(2):
+        cluster.launcher.start(detach=False)
+        assert set(audit_keys) <= assert_one_store(cluster)
+        for index in range(3):
+            cluster.wipe_member(index)
+
+
+def test_member_of_an_earlier_release_stays_stopped_if_its_export_fails_but_not_if_it_is_damaged(cluster, monkeypatch):
+    cluster.write_keys("key")
+    cluster.launcher.stop()
+    (cluster.launcher.directory / "metadata/bootstrapped").write_text("")
+    with monkeypatch.context() as patch, pytest.raises(MemberStartError, match=r"cannot save the audit log.*No space"):
+        patch.setattr(shutil, "copytree", mock.Mock(side_effect=OSError(errno.ENOSPC, "No space left on device")))
+        cluster.launcher.start(detach=False)
+    assert list_states(cluster) == ["stopped"] * 3
+    shutil.rmtree(cluster.load_member(2).data_directory / "member/wal")
+    cluster.launcher.start(detach=False)
+    assert "key" in assert_one_store(cluster)
 
 
 def test_member_with_the_latest_transaction_and_other_contents_rejoins(cluster, monkeypatch, short_member_timeout):

@@ -14,7 +14,7 @@ from coded_kmeans.client.transfer import upload
 from coded_kmeans.coordinator.audit import log, segment_merge, segment_repair
 from coded_kmeans.coordinator.audit.stored_entries import RETENTION_SECONDS
 from coded_kmeans.coordinator.state.audit import format_time_key
-from coded_kmeans.coordinator.state.catalog import AUDIT_PREFIX, PENDING_AUDIT_PREFIX, Catalog
+from coded_kmeans.coordinator.state.catalog import AUDIT_IMPORT_PREFIX, AUDIT_PREFIX, PENDING_AUDIT_PREFIX, Catalog
 from coded_kmeans.coordinator.state.cluster.suspects import SuspectRecord, format_suspect_key
 from coded_kmeans.errors import UnavailableError
 from tests.simulation import defects
@@ -421,6 +421,17 @@ def test_replaced_worker_receives_no_further_entry():
         cluster.create_job()
         wait_for_equal_copies(cluster, cluster.disks[1:])
         assert read_disk_keys(cluster.disks[0]) == keys
+
+
+def test_entries_that_cluster_up_imports_beside_a_running_coordinator_get_their_copies():
+    with start_recovery_cluster() as cluster:
+        cluster.create_job()
+        wait_for_equal_copies(cluster)
+        with mock.patch.object(cluster, "coordinators", []):
+            write_old_entries(cluster, [EPOCH_SECONDS - 100 * 86400])
+        run_coroutine(cluster, Catalog(MemoryStore(cluster.database)).write({}, {f"{AUDIT_IMPORT_PREFIX}0": True}))
+        cluster.advance_time(segment_repair.BOUNDARY_SCAN_SECONDS / 2)
+        wait_for_equal_copies(cluster)
 
 
 def test_union_does_not_restore_expired_entries():

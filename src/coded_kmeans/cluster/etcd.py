@@ -141,6 +141,18 @@ def build_member_command(
     return [executable, *(f"--{name}={value}" for name, value in options.items())]
 
 
+def build_isolated_command(member: MemberConfig, data_directory: Path, address: str) -> list[str]:
+    """Serve `data_directory`, a copy of the member's, as a store of one member on the loopback `address`.
+
+    It has no peer certificate, so no other member accepts it. Its peer socket is a file in the working directory.
+    """
+    executable, *arguments = build_member_command(member)
+    options = dict(each.split("=", 1) for each in arguments if not each.startswith("--peer-"))
+    options["--data-dir"], options["--force-new-cluster"] = str(data_directory), "true"
+    options["--listen-client-urls"], options["--listen-peer-urls"] = f"https://{address}", "unix://peer:0"
+    return [executable, *map("=".join, options.items())]
+
+
 def send_request(
     member: MemberConfig, address: str, path: str, body: str | None, timeout_seconds: float
 ) -> tuple[http.client.HTTPResponse, str]:

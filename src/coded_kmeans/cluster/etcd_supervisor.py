@@ -46,6 +46,8 @@ _MAXIMUM_JOIN_COUNT = 5
 """etcd exits if another host changes the membership during its start."""
 _MARKER_TEXT = "The store holds nothing that the workers lack.\n"
 """Releases before 0.5.0 left the marker empty. Their stores have the only copy of the audit log."""
+EXPORT_FILE_NAME = "before-upgrade.audit"
+"""Beside a member's `config.toml`."""
 
 
 @dataclass
@@ -59,6 +61,10 @@ class _Member:
     start_error: Exception | None = None
     phase: Literal["silent", "waiting", "running"] | None = None
     phase_started_at: float = 0.0
+
+    @property
+    def export_path(self) -> Path:
+        return self.process.directory / EXPORT_FILE_NAME
 
     def update_phase(self, state: PeerState) -> float:
         """Return the seconds since the member was first seen in the phase of `state`."""
@@ -102,7 +108,8 @@ class MemberSupervisor:
 
     def run_members(self, should_compare_contents: bool) -> list[Exception]:
         """Wait until each member serves, is paused, waits for absent members or has failed. Return the errors."""
-        if stopped_members := [each for each in self._members if _get_state(each) == "stopped"]:
+        self._export_audit_logs()
+        if stopped_members := [each for each in self._members if not each.has_failed and _get_state(each) == "stopped"]:
             is_serving = wait_for_serving_quorum(stopped_members[0].config)
             for member in stopped_members:
                 self._start_member(member, should_join=is_serving or not member.config.has_data())
@@ -134,7 +141,31 @@ class MemberSupervisor:
             with suppress(OSError):
                 if self._is_upgrading():
                     self._marker_path.write_text(_MARKER_TEXT)
+        if serving_indexes:
+            self._import_audit_logs()
         return self._errors
+
+    def _export_audit_logs(self) -> None:
+        """A member of an earlier release whose export fails, as on a full disk, stays stopped."""
+        for member in self._members if self._is_upgrading() else ():
+            if _get_state(member) == "stopped" and member.config.has_data() and not member.export_path.exists():
+                from coded_kmeans.cluster.etcd_export import export_audit_log  # It would slow every command's start.
+
+                try:
+                    export_audit_log(member.config, member.export_path)
+                except (CodedKMeansError, OSError) as error:
+                    message = f"cannot save the audit log of etcd member {member.config.index}: {error}"
+                    self._errors.append(CodedKMeansError(message))
+                    member.has_failed = True
+
+    def _import_audit_logs(self) -> None:
+        for member in (each for each in self._members if each.export_path.exists()):
+            from coded_kmeans.cluster.etcd_export import import_audit_log
+
+            try:
+                import_audit_log(member.config, member.export_path)
+            except CodedKMeansError as error:
+                self._errors.append(CodedKMeansError(f"cannot add {member.export_path} to the store: {error}"))
 
     def _handle_exit(self, member: _Member, states: Mapping[int, PeerState], is_store_serving: bool) -> None:
         """Without evidence against its data, such as when every member exits, a member keeps it."""

@@ -22,6 +22,7 @@ from coded_kmeans.coordinator.audit.segment_merge import SegmentMerger
 from coded_kmeans.coordinator.audit.stored_entries import END_KEY, find_first_retained_key, get_values, read_range
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.audit import format_time_key, get_entry_time
+from coded_kmeans.coordinator.state.catalog import AUDIT_IMPORT_PREFIX
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
 from coded_kmeans.metadata.interface import Entry
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
@@ -63,6 +64,7 @@ class SegmentRepairer:
         self._resend_times: dict[str, float] = {}
         self._scan_key = END_KEY
         self._next_full_scan_time = self._next_boundary_scan_time = 0.0
+        self._imports: list[Entry] = []
         self._remaining_bytes = 0
         self._equal_state: object = None
         """The inputs of the last comparison with the inventories, if it found no difference."""
@@ -89,12 +91,14 @@ class SegmentRepairer:
     async def _scan_store(self) -> None:
         """Find the entries that no worker holds, such as those of an earlier release or of a snapshot."""
         context, now = self._context, self._loop.time()
-        if now >= self._next_full_scan_time:
-            self._scan_key, self._next_full_scan_time = "0", now + FULL_SCAN_SECONDS
-            self._changed_prefixes.update(self._expected_names)
+        previous_imports = self._imports
         if now >= self._next_boundary_scan_time:
+            self._imports = await context.catalog.store.get_range(AUDIT_IMPORT_PREFIX)
             self._next_boundary_scan_time = now + BOUNDARY_SCAN_SECONDS
             self.invalidate_keys([format_time_key(get_entry_time(context)), *sorted(self._expected_names)[:1]])
+        if now >= self._next_full_scan_time or self._imports != previous_imports:
+            self._scan_key, self._next_full_scan_time = "0", now + FULL_SCAN_SECONDS
+            self._changed_prefixes.update(self._expected_names)
         while self._scan_key != END_KEY and len(self._changed_prefixes) < ROUND_PREFIX_COUNT:
             if entries := await read_range(context.catalog.store, self._scan_key, END_KEY, limit=1):
                 self._changed_prefixes.add(bucket := entries[0].key[:BUCKET_DIGIT_COUNT])
