@@ -1,6 +1,6 @@
 """What many starts reveal of one row, and what the fallback centers cost, in seeding versions 2 and 3.
 
-Usage: python -m experiments.warm_start_chains leaks | convergence | enumeration | indexes | patterns
+Usage: python -m experiments.warm_start_chains leaks | convergence | recurrence | enumeration | indexes | patterns
 
 The service's centers equal the reference's, so this runs the reference. Estimators get the exact initial centers.
 """
@@ -104,6 +104,29 @@ def compare_convergence():
         print(f"{origin}, deviation {deviation}, version {version}: medians {medians}, lowest {errors.min():.2f}")
 
 
+def list_recurring_copies(period, seed, night_count=150):
+    """Return the distinct initial centers near REMOTE_ROW, in a chain that has it on every `period`-th night.
+
+    Three other remote rows occur once each night, so their centers become empty.
+    """
+    generator, parameters, source, copies = np.random.default_rng(seed), create_parameters(3, 8, 4), None, []
+    for night in range(night_count):
+        outliers = -np.abs(generator.normal(0, 4, (3, 8))).clip(0, 15)
+        added_rows = outliers, np.tile(REMOTE_ROW, (int(night % period == 0), 1))
+        rows = [np.vstack([generator.normal(0, 0.4, (100, 8)), each]) for each in added_rows]
+        source = start_job(parameters, source, rows)
+        copies += [center for center in source.centers if measure_error(center) < 0.6]
+        finish_job(source, rows, 5)
+    return np.unique(np.reshape(copies, (-1, 8)), axis=0)
+
+
+def compare_recurrence():
+    for period in (1, 3, 7):
+        copies = [each for seed in range(10) if len(each := list_recurring_copies(period, seed))]
+        errors = np.sort([measure_error(each.mean(axis=0)) for each in copies]).round(2)
+        print(f"period {period}: copies {list(map(len, copies))}, errors {errors}", flush=True)
+
+
 def count_matching_rows(seeding_version, start, seed):
     """Return how many of the 128 values of the only foreign row explain the other holder's final download."""
     generator, candidates = np.random.default_rng(seed), np.array(list(itertools.product([0.0, 1.0], repeat=7)))
@@ -191,5 +214,12 @@ def compare_patterns():
 
 
 if __name__ == "__main__":
-    commands = compare_leaks, compare_convergence, compare_enumeration, compare_indexes, compare_patterns
+    commands = (
+        compare_leaks,
+        compare_convergence,
+        compare_recurrence,
+        compare_enumeration,
+        compare_indexes,
+        compare_patterns,
+    )
     {command.__name__.removeprefix("compare_"): command for command in commands}[sys.argv[1]]()

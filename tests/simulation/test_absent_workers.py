@@ -193,6 +193,31 @@ def test_workers_that_release_0_4_replaced_do_not_recover_the_store(empty_index)
         cluster.assert_result(job_id, "a")
 
 
+@pytest.mark.parametrize("has_connected", [True, False])
+def test_worker_that_release_0_4_replaced_is_fenced_by_one_connection(has_connected):
+    """Without one, every running process has the bytes of a cluster that never made the replacements."""
+    with start_recovery_cluster(group_size=4, spare_count=2) as cluster:
+        job_id = cluster.create_job()
+        cluster.advance_time(5)
+        saved = cluster.save_store()
+        former_quorum, new_quorum = ([cluster.workers[index] for index in each] for each in ((0, 1, 3), (2, 4, 5)))
+        with cluster.stop_machines(former_quorum):
+            saved_disks = [dict(cluster.disks[index].objects) for index in (0, 1, 3)]
+            write_unfenced_replacements(cluster, [0, 1])
+            cluster.call("admin", "cancel_job", job_id)
+            if has_connected:
+                cluster.workers[0].start()
+                cluster.advance_time(5)
+                cluster.workers[0].kill()
+            for machine in new_quorum:
+                machine.kill()
+            cluster.restart_coordinators(saved)
+            assert has_connected != ([cluster.disks[index].objects for index in (0, 1, 3)] == saved_disks)
+        cluster.advance_time(10)
+        with pytest.raises(UnavailableError) if has_connected else nullcontext():
+            cluster.upload_rows(job_id, "b")
+
+
 @pytest.mark.parametrize("revoked_spares", [(), (4, 5, 6)])
 def test_recovery_from_generations_of_release_0_4_waits_for_the_spares_that_they_do_not_list(revoked_spares):
     with start_recovery_cluster(group_size=4, spare_count=3) as cluster:
