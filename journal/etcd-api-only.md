@@ -47,6 +47,19 @@ Only the last was built. The reasons against the others are predictions, or meas
 
 etcd takes its ids from the first peer that answers, so two stale members of five could block each other. A rejoining member now removes a peer that keeps an outdated membership.
 
+## The audit log of an earlier release
+
+At the upgrade, the members have the only copy of that log, and a stale member with the same ids can overwrite or end their store. That seemed unavoidable: no API reads a
+member without a quorum, and two members cannot tell which of them is stale. **Both reasons were beside the point.** etcd serves a copy of a member's directory alone with
+`--force-new-cluster`, and logs are merged by union, so no member need be chosen.
+
+| Detail | Reason |
+|---|---|
+| The copy runs without a peer certificate | It has the member's id, and contacts the peers until it has applied their removal. |
+| A member whose copy fails stays stopped. One on whose files etcd exits starts as usual. | A full disk is temporary. A damaged member must be able to rejoin. |
+| The export is kept, and a key in the store records its import | The store can also be lost before the workers have their copies. |
+| A coordinator reads those keys once a minute | Its scan for entries without copies is otherwise daily. |
+
 ## Measurements
 
 A script stopped random members of three or five hosts, and gave each an earlier disk with probability 0.33 or an empty one with 0.12. Before 30% of the steps it replaced the
@@ -67,6 +80,5 @@ The tests of members and of the store's client pass on etcd 3.4.16 and 3.4.23.
 ## Costs and limits
 
 - A restart beside a serving quorum copies the store. If a second member of three fails for good between the removal and the addition, the operator must delete the third's data.
-- A single stale member with the ids of the current store can still end that store at a cold start. That costs a reconciliation. At the upgrade itself it can cost
-  the earlier release's audit log, unless the procedure's backup is restored. No API reads a member without a quorum, and two members cannot tell which of them is stale.
+- A single stale member with the ids of the current store can still end that store at a cold start. That costs a reconciliation.
 - **No binary of etcd 3.5 or later was available.** The newest release of conda-forge was 3.4.16, and Debian 12 has 3.4.23. The options and the join were read in the source of etcd's main branch.

@@ -80,6 +80,24 @@ Ignoring only small clusters was not built: a record with 10 copies at one holde
 A row can get a second copy if a released center is nearer to it than its first copy. That was not seen in these chains.
 If every center is withheld, no row is eligible, and an empty center's seed point is at the lower bounds.
 
+## An independent check
+
+A model that had written none of this checked the last fix.
+
+| Check | Result |
+|---|---|
+| Its rule, added to the [independent model](recovery-histories.md) from the protocol page | No difference in 40 chains of 5 jobs. 51 of the 160 warm starts ignored rows while a center was empty. |
+| 60 nights with a row that stays, 2 or 32 clusters, deviations of 0.1 and 0.4, a `minimum_cluster_size` of 5; and 150 nights beside new outliers; 4 seeds each | At most one initial center near the row. Its error was 0.24 to 0.48. |
+| A row that occurs on every third night, beside outliers that occur once | **Up to 8 copies in 150 nights, whose mean had an error of 0.10** with one seed. |
+
+In the last case the row's center is empty after one absence, and is reseeded after a second. On its return, the row is chosen for another empty center.
+`python -m experiments.warm_start_chains recurrence` has a variant with up to 4 copies. The row must be sampled on each return, which has a probability of
+about 4,096 in 600 million in the main job.
+
+This, repeated k-means++ and the enumerable key have no fix within the promises. `reference` must compute `C_0` from the rows and the public seed, so holders who know
+the other inputs can test each value of a row unless `C_0` ignores it. And if a start depends on an isolated row, its noise is either a function of that row alone,
+which can be enumerated, or differs between jobs, and cancels. Never reseeding a center that once had a row would end the last case, but each outlier would then keep a center for good.
+
 ## Quality
 
 `python -m experiments.warm_start_chains indexes`: clusters whose rows mostly have another label than in the source, in six warm starts after k-means++. Means of 8 seeds,

@@ -237,3 +237,14 @@ In a profile, the audit log's maintenance takes 1% of the time, and recovery 1.7
 The review found that [empty centers converged on a withheld row](fallback-centers.md#empty-centers-converged-on-the-row), and fixed that. The fix has had no independent review.
 Before it, two chains of eight warm starts ran on 12 worker processes, from a file and from k-means++. Each source was deleted after its copy. The chains lost the store
 before a creation, in an open job, during the start and after a commit, lost disks, and changed their holders. Every download equaled the reference.
+
+### The reviewer's own edits
+
+A further model read b856e19, f0155d4 and 6efc252, and [checked the fix](fallback-centers.md#an-independent-check).
+
+| Change | Verdict |
+|---|---|
+| The checker counts shown uploads by holder and row count | Stricter, except that a withdrawn upload can stand in for another of the same holder and row count. The check of acknowledged names still covers that. |
+| The tests of 2 S + 1 workers, of sources without fallback centers, and of the reseeding's rule | Only additions. Both tests of the rule have a negative control. |
+| The hop bound | Stricter than the 5% that it replaced, and for the real task |
+| The scenarios of a partitioned coordinator run under nine further schedules | Stricter. Their own seeds still run, and the planted bug must be found in those nine. |

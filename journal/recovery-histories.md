@@ -46,7 +46,8 @@ the model, 428 of them from 17 warm starts. No confirmed change or audit entry w
 
 Four warm starts exceeded the checker's limit of 60 s without visible progress, with 89 to 125 s, and then succeeded. Up to three clusters shared four cores, a
 `reseed` task took 14 to 27 s, and the status shows no progress before the first pass. Each stall spans one to three losses of the store, which discard the finished tasks of a start
-that the store no longer has. No attempt of these jobs timed out. That points to the load, but was not repeated on an idle machine.
+that the store no longer has. No attempt of these jobs timed out. The load was the cause. One of these histories was repeated on 7936e45: its longest stall
+was 75 s with ten processes on two cores, across two restores, and 14 s on eight cores. All 504 downloads of the two runs equal the model, which then had the reseeding's last rule.
 
 A group of 4 with shares of 94723cb was upgraded separately. An empty worker got none of 8 shares from two senders in 25 s, and all from three. After
 the loss of another disk, a finished job and an open one both gave the model's result.

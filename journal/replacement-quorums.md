@@ -33,6 +33,10 @@ therefore either loses data in A or delays the restore in B.
 | S workers count as absent, whatever their disks hold | Not built. It also covers earlier disks, but a group of 4 could not be restored with one member and one spare down. |
 | A fence lists the revoked spares | Chosen for 0.4.0, and removed with the fence. A quorum of the old placement then knows that they are in no later one. A list of all absent spares would make those useless that are started only after a disaster. |
 
+Replacements of earlier releases cannot get a fence afterwards, for the same reason. The simulation reproduces history A with two unfenced replacements in a group
+of 4: the earlier members' disks equal their state before it, and they acknowledge an upload. One connection of one replaced worker to the upgraded cluster gives it the
+placement, and the same history then confirms nothing.
+
 ## The fence
 
 Any Q of the n earlier members share S + 1 with the 2 S + 1 that hold the placement, so one remains after S disk faults. A placement names its earlier members,

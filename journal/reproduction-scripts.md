@@ -102,4 +102,6 @@ None showed its bug. Of the unchanged scripts, 35 of 38 and 21 of 22 passed. No 
 | `null_partition_is_dropped` | The set-up failed, because `participate` now needs a record count. | Passes with `--record-count`. |
 | `spark_quoted_null_drops_rows` | Passes for the wrong reason: the missing count gives status 2. | Passes. It also reads the file without a count, since a count turns dropped rows into a refusal. |
 
-A second model reviewed the last two copies. The first three were written again from their descriptions, and were neither reviewed nor run on 94723cb.
+A second model reviewed the last two copies. The first three were written again from their descriptions, and were not run on 94723cb.
+A third model read the differences of all copies. They keep their verdicts. The third copy's fallback does not meet the trigger, so its pass shows little more than
+402 cancellations without an omitted batch. `test_no_result_is_recorded_after_a_cancellation` forces that race.

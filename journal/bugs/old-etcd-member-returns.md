@@ -21,5 +21,5 @@ State: fixed. Harm: lost data.
 - **Since 0.5.0:** [Another design](../etcd-api-only.md) replaces the fix above. A stopped member rejoins empty whenever a quorum of the others serves. If an
   old member starts first and breaks the store, `cluster up` replaces the store, and the coordinators reconcile it.
   `tests/cluster/test_etcd_recovery.py::test_store_returns_after_a_stale_member_with_its_ids_has_started_first` and
-  `test_store_of_an_earlier_release_opens_and_its_stale_member_is_archived` test both. During the upgrade itself, only the procedure's backup has a second copy
-  of the earlier release's audit entries.
+  `test_store_of_an_earlier_release_opens_and_its_stale_member_is_archived` test both. The earlier release's audit entries are
+  [exported](../etcd-api-only.md#the-audit-log-of-an-earlier-release) before any member starts.
