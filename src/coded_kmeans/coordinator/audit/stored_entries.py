@@ -1,5 +1,6 @@
 """The settled entries in the metadata store. Keys are given without AUDIT_PREFIX."""
 
+import asyncio
 from collections.abc import Mapping
 
 from coded_kmeans.api.audit_copies import TIME_DIGIT_COUNT, EncodedEntries, select_new_entries
@@ -45,15 +46,19 @@ async def read_range(store: MetadataStore, start: str, end: str, limit: int) -> 
 
 
 async def add_entries(context: Context, offered: Mapping[str, bytes], stored: list[Entry]) -> bool:
-    """Write the union of `offered` and `stored`. Return False if one of the keys has changed since `stored`."""
+    """Write the union of `offered` and `stored`. Return False if one of the keys has changed since `stored`.
+
+    The transactions are concurrent, so that one refresh of each coordinator's view follows many of them.
+    """
     revisions, added = {each.key: each.revision for each in stored}, select_new_entries(offered, get_values(stored))
     keys = sorted(added)
-    for start in range(0, len(keys), TRANSACTION_SIZE):
-        chunk = keys[start : start + TRANSACTION_SIZE]
+
+    async def write_chunk(chunk: list[str]) -> bool:
         conditions = {AUDIT_PREFIX + key: revisions.get(key, 0) for key in chunk}
-        if not await context.catalog.write_in_chunks(conditions, {AUDIT_PREFIX + key: added[key] for key in chunk}):
-            return False
-    return True
+        return await context.catalog.write_in_chunks(conditions, {AUDIT_PREFIX + key: added[key] for key in chunk})
+
+    chunks = (keys[start : start + TRANSACTION_SIZE] for start in range(0, len(keys), TRANSACTION_SIZE))
+    return all(await asyncio.gather(*map(write_chunk, chunks)))
 
 
 def find_first_retained_key(context: Context) -> str:
