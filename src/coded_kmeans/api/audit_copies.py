@@ -36,8 +36,8 @@ class StoredEntry(AuditEntry, frozen=True, kw_only=True, omit_defaults=True):
     """The job's `state_version` before and after the change, if they differ."""
     outcome: Outcome = "confirmed"
     """Has no meaning while the entry is pending."""
-    generation_number: int | None = None
-    """That of the entry's transaction, which sets it. Unlike the time, it orders a dropped change and a later one."""
+    change_rank: int | None = None
+    """The generation's number at the transaction. Unlike the time, it orders a dropped change and a later one."""
 
     @property
     def is_change(self) -> bool:
@@ -46,7 +46,7 @@ class StoredEntry(AuditEntry, frozen=True, kw_only=True, omit_defaults=True):
 
     @property
     def is_fenced(self) -> bool:
-        """Whether the change has a higher `generation_number` than any that the store had lost before it."""
+        """Whether the change has a higher `change_rank` than any that the store had lost before it."""
         return self.job_id is not None and self.action != "delete"
 
 

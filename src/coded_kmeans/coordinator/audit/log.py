@@ -61,7 +61,7 @@ class AuditLog:
         self._context, self._copies = context, WorkerCopies(context)
         self._outbox = Outbox(context, self._copies, publisher)
         context.registry.list_attachments = self._outbox.list_attachments
-        context.catalog.prepare_values = lambda values: stamp_entries(values, context.view.generation.number)
+        context.catalog.prepare_values = lambda values: stamp_entries(values, context.view.change_rank)
         self._state: _MergeState | None = None
         self._merge_lock, self._loop = asyncio.Lock(), asyncio.get_running_loop()
         self._pending_keys: set[str] = set()

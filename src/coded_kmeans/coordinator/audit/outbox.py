@@ -194,11 +194,11 @@ class Outbox:
 
     def find_first_conflict_key(self, keys: Iterable[str]) -> str:
         """Return a lower bound on `keys`, and on the keys of the entries that can supersede those pending ones."""
-        pending, generation_number = self._get_entries(), self._context.view.generation.number
+        pending, change_rank = self._get_entries(), self._context.view.change_rank
 
         def find_bound(key: str) -> str:
             entry = pending[key].entry
-            if not entry.is_change or (entry.is_fenced and entry.generation_number == generation_number):
+            if not entry.is_change or (entry.is_fenced and entry.change_rank == change_rank):
                 return key
             return format_time_key(max(entry.time - CLOCK_MARGIN_SECONDS, 0))
 

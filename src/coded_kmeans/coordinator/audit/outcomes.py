@@ -53,7 +53,7 @@ def is_superseded(key: str, entry: StoredEntry, other_key: str, other: StoredEnt
     """Return whether `other` proves that the change of the pending `entry` was dropped."""
     if key == other_key or not has_conflict(entry, other):
         return False
-    is_earlier = (entry.generation_number or 0, key) < (other.generation_number or 0, other_key)
+    is_earlier = (entry.change_rank or 0, key) < (other.change_rank or 0, other_key)
     return is_earlier or (is_other_settled and not entry.is_fenced)
 
 

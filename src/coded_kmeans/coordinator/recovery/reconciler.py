@@ -150,9 +150,9 @@ class Reconciler:
             with contextlib.suppress(UnavailableError):
                 await self._context.catalog.store.renew_lease(lease)
 
-    async def _apply_writes(self, writes: Writes, revision: int, generation_number: int = 0) -> None:
-        """`generation_number` is for the audit entries of changes among `writes`."""
-        values = stamp_entries(encode_records(writes), generation_number)
+    async def _apply_writes(self, writes: Writes, revision: int, change_rank: int = 0) -> None:
+        """`change_rank` is for the audit entries of changes among `writes`."""
+        values = stamp_entries(encode_records(writes), change_rank)
         if not await self._context.catalog.write_in_chunks({GENERATION_KEY: revision}, values):
             raise UnavailableError("the metadata changed during the reconciliation")
 

@@ -117,13 +117,13 @@ def create_version_entry(context: Context, previous: JobRecord, job: JobRecord) 
     return create_entry(context, None, "increase_version", job.job_id, "", (previous.state_version, job.state_version))
 
 
-def stamp_entries(values: Mapping[str, bytes | None], generation_number: int) -> dict[str, bytes | None]:
-    """Return the writes `values`, with `generation_number` in each new entry of a change."""
+def stamp_entries(values: Mapping[str, bytes | None], change_rank: int) -> dict[str, bytes | None]:
+    """Return the writes `values`, with `change_rank` in each new entry of a change."""
     stamped = dict(values)
     for key, value in values.items():
         entry = decode_entry(value) if value and key.startswith(PENDING_AUDIT_PREFIX) else None
-        if entry and entry.is_change and entry.generation_number is None:
-            stamped[key] = encode_record(msgspec.structs.replace(entry, generation_number=generation_number))
+        if entry and entry.is_change and entry.change_rank is None:
+            stamped[key] = encode_record(msgspec.structs.replace(entry, change_rank=change_rank))
     return stamped
 
 

@@ -109,6 +109,11 @@ class MetadataView:
         return self.generation.generation_id
 
     @property
+    def change_rank(self) -> int:
+        """After a session's fence, it exceeds the rank of every change to a job that the store has lost."""
+        return self.generation.number
+
+    @property
     def unverified_workers(self) -> tuple[int, ...]:
         """The workers whose records may never have been confirmed."""
         return self.generation.unverified_workers
