@@ -1,6 +1,7 @@
 """The estimate of a job's finish on written histories of 20 iterations."""
 
 import pytest
+from msgspec.structs import replace
 
 from coded_kmeans.coordinator.state.catalog import TaskKey, TaskResult
 from coded_kmeans.coordinator.status.forecast import Forecast
@@ -44,6 +45,13 @@ def measure_errors(results, first_pass_index, restart_time=0):
 @pytest.mark.parametrize("masked_pass_count", [0, 7, ITERATION_COUNT + 1])
 def test_estimate_omits_the_start_and_foresees_the_end_of_the_masks(masked_pass_count):
     assert max(measure_errors(create_results(masked_pass_count=masked_pass_count), 0)) < 0.11
+
+
+def test_estimate_omits_the_prologue_of_the_first_batches():
+    results = create_results()
+    for index, result in enumerate(results[:CONCURRENT_COUNT]):
+        results[index] = replace(result, started_at=result.started_at - 40, prologue_seconds=40)
+    assert max(measure_errors(results, 0)) < 0.11
 
 
 def test_estimate_ignores_one_outage():

@@ -6,6 +6,7 @@ import logging
 import pytest
 
 from coded_kmeans.api.control import DeleteRecords
+from coded_kmeans.evaluation.reports import summarize_tasks
 from tests.simulation.recovery import start_recovery_cluster
 
 START_OPTIONS = {"initial_centers": None, "cluster_count": 3, "feature_count": 2}
@@ -85,6 +86,7 @@ def test_run_of_a_lost_leader_is_counted_for_its_site():
             cluster.assert_result(job_id, "a")
         repeated_counts = read_samples(cluster, "repeated_runs_total")
         assert {labels: count for labels, count in repeated_counts.items() if count} == {(f"worker-{leader}",): 1}
+        assert summarize_tasks(cluster.call("admin", "list_tasks", job_id))["repeated_run_count"] == 1
         assert sum(read_samples(cluster, "runs_total").values()) > 3
 
 

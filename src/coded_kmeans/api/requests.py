@@ -254,6 +254,7 @@ class TaskTiming(Message, frozen=True):
     started_at: float
     finished_at: float
     used_masks: bool = False
+    repeated_run_count: int = 0
 
 
 class TaskList(Message, frozen=True):

@@ -80,6 +80,7 @@ def summarize_tasks(tasks: Sequence[TaskTiming]) -> dict[str, Any]:
         "pass_seconds": _compute_spans(batches),
         "update_seconds": _compute_spans(task for task in tasks if task.kind in ("gather", "update", "scatter")),
         "batch_count": len(batches),
+        "repeated_run_count": sum(task.repeated_run_count for task in tasks),
         "median_batch_seconds": float(np.median(batch_seconds)),
         "p99_batch_seconds": float(np.percentile(batch_seconds, 99)),
         "max_batch_seconds": max(batch_seconds),

@@ -211,6 +211,7 @@ class JobQueries:
                 each.started_at,
                 each.finished_at,
                 each.used_masks,
+                each.repeated_run_count,
             )
             for each in results
         ]

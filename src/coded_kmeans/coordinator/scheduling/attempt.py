@@ -110,6 +110,7 @@ class Attempt:
         self._centers: str | None = None
         self._slice_leaders: dict[int, int] = {}
         """By slice index, the worker that leads its latest run."""
+        self.repeated_run_count, self.prologue_seconds = 0, 0.0
         # The default is random: a faulty worker must not lead the only slice of every attempt.
         offset = workers.index(first_leader) if first_leader in workers else int.from_bytes(self.plan.attempt_id)
         self._load = LeaderLoad(leaders, offset % group.size, lane)
@@ -176,7 +177,10 @@ class Attempt:
 
     def _count_runs(self, schedule: RunSchedule) -> None:
         for run_id, slice_index in schedule.started_runs.items():
-            if slice_index in self._slice_leaders:
+            if not self._slice_leaders:
+                self.prologue_seconds = self._loop.time() - self._started_at
+            elif slice_index in self._slice_leaders:
+                self.repeated_run_count += 1
                 self._registry.repeated_run_counts[self._slice_leaders[slice_index]] += 1
             self._slice_leaders[slice_index] = leader = self._workers[run_id % self._group.size]
             self._registry.run_counts[leader] += 1

@@ -408,6 +408,8 @@ class GroupDriver:
                             self._group_index,
                             *timing,
                             used_masks=uses_masks,
+                            repeated_run_count=attempt.repeated_run_count,
+                            prologue_seconds=attempt.prologue_seconds,
                         ),
                         result_keys,
                     )

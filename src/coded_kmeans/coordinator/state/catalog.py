@@ -109,6 +109,10 @@ class TaskResult(msgspec.Struct, frozen=True):
     finished_at: float
     used_masks: bool = False
     """Whether an assignment consumed stored masks."""
+    repeated_run_count: int = 0
+    """The runs of slices that followed an earlier run in this attempt."""
+    prologue_seconds: float = 0.0
+    """From the attempt's start, or from an early batch's centers, to its first run."""
 
 
 class BatchCopy(msgspec.Struct, frozen=True):

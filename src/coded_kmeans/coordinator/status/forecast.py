@@ -64,7 +64,8 @@ class Forecast:
         else:
             is_sample = sum(each.row_count for each in timed) >= MINIMUM_SAMPLE_FRACTION * self._row_count
         previous, needs_totals = self._passes.get(index - 1), index < self._iteration_count
-        first_start_time = min((each.started_at for each in timed), default=self._sealed_at)
+        # The first prologue also starts the engines and builds the circuits. Those of later passes overlap an update.
+        first_start_time = min((each.started_at + each.prologue_seconds for each in timed), default=self._sealed_at)
         updates = [
             each for each in results if each.key.kind in ("update", "scatter") and not each.key.is_partial_update
         ]
