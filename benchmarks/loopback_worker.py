@@ -185,7 +185,7 @@ def main():
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="coded-kmeans-") as directory_name:
         cluster, batch = create_worker(directory := Path(directory_name), arguments)
-        python_path = os.pathsep.join([str(DIRECTORY / "loopback"), str(DIRECTORY)])
+        python_path = os.pathsep.join([str(DIRECTORY / "loopback"), *sys.path])
         with subprocess.Popen(
             [sys.executable, "-m", "coded_kmeans.worker", directory / "workers/0/config.toml"],
             env=os.environ | {"PYTHONPATH": python_path, "OPENBLAS_NUM_THREADS": "1"},

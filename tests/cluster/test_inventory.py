@@ -128,5 +128,5 @@ def test_workers_of_a_host_divide_its_memory_unless_a_budget_is_given(
     monkeypatch.setattr(worker_main, "count_usable_memory_bytes", lambda: host_gibibytes * 2**30)
     monkeypatch.setattr(worker_main, "count_usable_cores", lambda: 16)
     config_path = next((tmp_path / "cluster/hosts/127.0.0.2").glob("workers/*/config.toml"))
-    cluster, engine_count = worker_main._apply_host_resources(config_path, cluster)
+    cluster, _, engine_count = worker_main._apply_host_resources(config_path, cluster)
     assert (cluster.worker_memory_budget_bytes, engine_count) == expected

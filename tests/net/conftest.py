@@ -5,6 +5,7 @@ import pytest
 import uvloop
 
 from coded_kmeans.cluster.certificates import CertificateAuthority
+from coded_kmeans.net.connection import set_core_count
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.tls import TlsNetwork
 
@@ -92,3 +93,11 @@ class Harness:
 @pytest.fixture(params=[asyncio.run, uvloop.run], ids=["asyncio", "uvloop"])
 def harness(request, tmp_path):
     return Harness(tmp_path, request.param)
+
+
+@pytest.fixture(params=[1, 2], ids=["one core", "two cores"])
+def core_count(request):
+    """With one core, the event loop's thread moves every hop."""
+    set_core_count(request.param)
+    yield request.param
+    set_core_count(2)

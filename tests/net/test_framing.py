@@ -164,7 +164,37 @@ def test_reading_stops_while_the_event_loop_is_blocked(harness, monkeypatch):
         sender.join()
 
 
-def test_order_is_kept_while_small_and_large_hops_alternate(harness):
+@pytest.mark.parametrize("header_bytes", [8, 400_000])
+def test_sender_may_overwrite_its_payloads_while_the_socket_is_full(harness, core_count, header_bytes):
+    """A frame is encrypted in place until the socket is full, which happens at some offset of one of them."""
+    generator, sizes = np.random.default_rng(0), [0, 1, 20_000, 300_000, 20_000_000, 0, 300_000]
+    frames = [(generator.bytes(header_bytes), generator.bytes(size)) for size in sizes]
+
+    @harness.run_test
+    async def _():
+        network, (client, server) = harness.create_network("worker", "2"), await harness.connect_pair()
+        harness.start_endpoint(client)
+        for header, payload in frames:
+            network.send_hop(header, [(client, buffer := bytearray(payload))], None, 0)
+            buffer[:] = bytes(len(buffer))
+        assert client.queued_bytes > 0
+        receiver = harness.start_endpoint(server)
+        await harness.wait_until(lambda: len(receiver.frames) == len(frames))
+        assert receiver.frames == frames
+        assert client.queued_bytes == 0
+
+
+def test_only_a_process_with_one_core_writes_large_hops_on_the_event_loop(harness, core_count):
+    @harness.run_test
+    async def _():
+        network, (client, server) = harness.create_network("worker", "2"), await harness.connect_pair()
+        endpoints = [harness.start_endpoint(each) for each in (client, server)]
+        network.send_hop(b"header", [(client, bytes(connection.SMALL_HOP_BYTES))], None, 0)
+        assert (client.queued_bytes < connection.SMALL_HOP_BYTES) == (core_count == 1)
+        await harness.wait_until(lambda: endpoints[1].frames)
+
+
+def test_order_is_kept_while_small_and_large_hops_alternate(harness, core_count):
     """Each change of size moves the connection between the event loop's thread and an I/O thread."""
     generator = np.random.default_rng(0)
     sizes = np.where(generator.random(3000) < 0.1, 600_000, 50).tolist()

@@ -23,9 +23,13 @@ class Context:
     def __init__(self, ca_certificate: bytes, certificate: bytes, private_key: bytes, /) -> None: ...
 
 class Engine:
-    """I/O threads. They pause while the events that have not been taken exceed `maximum_event_bytes`."""
+    """I/O threads. They pause while the events that have not been taken exceed `maximum_event_bytes`.
 
-    def __init__(self, thread_count: int, maximum_event_bytes: int, /) -> None: ...
+    The caller's thread moves the hops below `small_hop_bytes`. With `sys.maxsize`, it also writes all that a socket
+    takes, and the I/O threads only write the backlog of full sockets.
+    """
+
+    def __init__(self, thread_count: int, maximum_event_bytes: int, small_hop_bytes: int, /) -> None: ...
     def fileno(self) -> int:
         """Return a descriptor that is readable while `take_events` has work."""
 
@@ -37,8 +41,11 @@ class Engine:
 
     def send_hop(
         self, header: bytes, messages: Sequence[tuple[Stream, Buffer]], key: bytes | None, priority: int, /
-    ) -> None:
-        """Send or queue a copy of each payload. Streams of no engine or of another are skipped."""
+    ) -> bool:
+        """Send or queue a copy of each payload, and return whether `flush` must follow.
+
+        Streams of no engine or of another are skipped.
+        """
 
     def flush(self) -> None:
         """Wake the I/O threads for the frames that `send_hop` has queued."""

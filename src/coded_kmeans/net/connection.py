@@ -1,7 +1,7 @@
 """An established TLS connection. Native code encrypts, decrypts and uses the socket (journal/native-transport.md).
 
-I/O threads do that for large hops, and the event loop's thread for small ones. The event loop receives the frames of
-all its connections in batches.
+I/O threads do that for large hops, unless the process has no core for them, and the event loop's thread for all others.
+The event loop receives the frames of all its connections in batches.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ import logging
 import os
 import socket
 import struct
+import sys
 import termios
 import weakref
 from collections.abc import Callable, Sequence
@@ -33,6 +34,9 @@ MAXIMUM_CLIENT_PAYLOAD_BYTES = 32 * 2**20
 """The payload limit for frames from holders and administrators."""
 IO_THREAD_COUNT = 2
 """On loopback, 1, 2 and 3 threads move 430, 680 and 780 MB/s each way. The third costs 8% more CPU per byte."""
+SMALL_HOP_BYTES = 512 * 2**10
+"""Waking an I/O thread costs more than a small frame does, so the event loop's thread moves hops below this size."""
+MINIMUM_CORE_COUNT_FOR_IO_THREADS = 1.5
 MAXIMUM_UNDELIVERED_BYTES = 16 * 2**20
 """The I/O threads pause while more than this waits for the event loop."""
 TCP_BYTE_COUNTERS = struct.Struct("24xI92xQQ8xI")
@@ -43,6 +47,19 @@ SILENT_RETRANSMISSION_COUNT, SILENT_PROBE_COUNT = 5, 2
 """The first takes at least 6 s, and the second 10 s."""
 
 logger = logging.getLogger(__name__)
+
+
+_small_hop_bytes = SMALL_HOP_BYTES
+
+
+def set_core_count(core_count: float) -> None:
+    """Declare the cores that this process has to itself, before its first connection starts.
+
+    With too few for the I/O threads, the event loop's thread moves large hops too. That saves a copy, the switches
+    between the threads, and cache misses (journal/cycles-per-byte.md).
+    """
+    global _small_hop_bytes
+    _small_hop_bytes = SMALL_HOP_BYTES if core_count >= MINIMUM_CORE_COUNT_FOR_IO_THREADS else sys.maxsize
 
 
 def _ignore_frame(header: bytes, payload: Buffer) -> None:
@@ -137,7 +154,7 @@ class _Dispatcher:
     """The I/O threads of one event loop. They exist while it has a connection in use."""
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
-        self.engine = Engine(IO_THREAD_COUNT, MAXIMUM_UNDELIVERED_BYTES)
+        self.engine = Engine(IO_THREAD_COUNT, MAXIMUM_UNDELIVERED_BYTES, _small_hop_bytes)
         self.connections: dict[int, TlsConnection] = {}
         self._loop, self._is_flush_scheduled = loop, False
         loop.add_reader(self.engine.fileno(), self._deliver_events)
@@ -183,8 +200,9 @@ _dispatchers: weakref.WeakValueDictionary[asyncio.AbstractEventLoop, _Dispatcher
 
 def send_hop(header: bytes, messages: Sequence[tuple[TlsConnection, Buffer]], key: bytes | None, priority: int) -> None:
     """Implements `Network.send_hop` for connections of the running event loop."""
-    if dispatcher := _dispatchers.get(asyncio.get_running_loop()):
-        dispatcher.engine.send_hop(header, [(each._stream, payload) for each, payload in messages], key, priority)
+    dispatcher = _dispatchers.get(asyncio.get_running_loop())
+    frames = [(connection._stream, payload) for connection, payload in messages]
+    if dispatcher and dispatcher.engine.send_hop(header, frames, key, priority):
         dispatcher.schedule_flush()
 
 

@@ -5,6 +5,7 @@ import functools
 from pathlib import Path
 
 from coded_kmeans.api.config import ClusterConfig, WorkerConfig, load_config
+from coded_kmeans.net.connection import set_core_count
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.tls import TlsNetwork
 from coded_kmeans.planning.engines import choose_engine_count
@@ -21,8 +22,8 @@ from coded_kmeans.worker.service import EngineOptions, Worker
 from coded_kmeans.worker.shares import get_reserve_fraction
 
 
-def _apply_host_resources(config_path: Path, cluster: ClusterConfig) -> tuple[ClusterConfig, int]:
-    """Return `cluster` with this worker's memory budget, and its default engine count.
+def _apply_host_resources(config_path: Path, cluster: ClusterConfig) -> tuple[ClusterConfig, float, int]:
+    """Return `cluster` with this worker's memory budget, its cores, and its default engine count.
 
     The workers of one cluster directory or bundle run on one host, and divide its cores and memory.
     """
@@ -30,14 +31,16 @@ def _apply_host_resources(config_path: Path, cluster: ClusterConfig) -> tuple[Cl
     memory_bytes = count_usable_memory_bytes() // worker_count
     cluster = cluster.raise_memory_budget(int((cluster.worker_memory_fraction or 0) * memory_bytes))
     memory_bytes = min(cluster.worker_memory_budget_bytes, memory_bytes)
-    return cluster, choose_engine_count(count_usable_cores() / worker_count, memory_bytes)
+    core_count = count_usable_cores() / worker_count
+    return cluster, core_count, choose_engine_count(core_count, memory_bytes)
 
 
 def run_worker(config_path: Path) -> None:
     retain_heap()
     config = load_config(config_path, WorkerConfig)
     cluster, files = load_cluster(config_path, config)
-    cluster, default_engine_count = _apply_host_resources(config_path, cluster)
+    cluster, core_count, default_engine_count = _apply_host_resources(config_path, cluster)
+    set_core_count(core_count)
     mount_state_path = config_path.with_name(f"worker-{config.index}.mount-point")
     owner = f"worker {config.index} of cluster {cluster.cluster_id}"
     objects = ObjectStore(
@@ -82,7 +85,7 @@ def run_worker(config_path: Path) -> None:
     async def serve() -> None:
         budget_bytes = cluster.worker_memory_budget_bytes
         engine_count = default_engine_count if config.engine_count is None else config.engine_count
-        start_process = functools.partial(ChildProcess, config, routes, network)
+        start_process = functools.partial(ChildProcess, config, routes, network, core_count / max(engine_count, 1))
         engines = EngineOptions(engine_count, start_process, read_resident_bytes)
         worker = Worker(
             cluster, config.index, network, objects, get_sharing_count=count_sharing_members, engines=engines

@@ -7,6 +7,7 @@
 #include <errno.h>
 #include <openssl/err.h>
 #include <signal.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/epoll.h>
@@ -19,7 +20,7 @@
 #define EPOLL_BATCH_SIZE 256
 /* These bound the time that `take_events` takes from the event loop. */
 #define CALLER_BATCH_SIZE 64
-#define CALLER_CHUNK_BYTES (64 * 1024)
+#define CALLER_BATCH_BYTES (4 * 1024 * 1024)
 /* Charged for each event, so that the limit on their bytes also bounds their number. */
 #define EVENT_OVERHEAD_BYTES 256
 /* A thread posts its events after each batch of epoll results, or earlier at this size. */
@@ -88,9 +89,8 @@ static void end_stream(struct stream *stream, struct event_queue *events) {
     STAILQ_INSERT_TAIL(events, event, link);
 }
 
-/* Write one chunk, and leave the rest to the stream's thread. After a failure, `is_write_pending` stays set. */
-static bool flush_stream(struct stream *stream, struct scratch *scratch) {
-    enum write_result result = write_stream(stream, scratch);
+/* Leave the rest of a write to the stream's thread. After a failure, `is_write_pending` stays set. */
+static bool finish_write(struct stream *stream, enum write_result result) {
     if (result == WRITE_FAILED) return false;
     uint32_t interest = (stream->thread_interest & EPOLLIN) | (result == WRITE_INCOMPLETE ? EPOLLOUT : 0);
     return !stream->end_event || set_interests(stream, interest, stream->caller_interest);
@@ -105,7 +105,7 @@ static size_t serve_stream(struct stream *stream, uint32_t readiness, struct eve
     /* Unless this thread reads the stream, a write detects the socket's error. */
     if (is_open &&
         ((is_reader && readiness & ~EPOLLOUT && !read_stream(stream, thread->scratch, CHUNK_BYTES, &new_events)) ||
-         ((!is_reader || readiness & EPOLLOUT) && !flush_stream(stream, thread->scratch))))
+         ((!is_reader || readiness & EPOLLOUT) && !finish_write(stream, write_stream(stream, thread->scratch)))))
         end_stream(stream, &new_events);
     size_t byte_count = count_event_bytes(&new_events);
     STAILQ_CONCAT(events, &new_events);
@@ -134,8 +134,9 @@ void take_events(struct engine *engine, struct event_queue *events) {
     for (int index = 0; index < result_count; index++) {
         struct stream *stream = results[index].data.ptr;
         if (!stream) continue;
+        size_t capacity = MIN(CALLER_BATCH_BYTES / result_count, CHUNK_BYTES);
         pthread_mutex_lock(&stream->lock);
-        if (stream->end_event && !(read_stream(stream, engine->caller_scratch, CALLER_CHUNK_BYTES, events) &&
+        if (stream->end_event && !(read_stream(stream, engine->caller_scratch, capacity, events) &&
                                    select_reader(stream, stream->small_frame_count > 0)))
             end_stream(stream, events);
         pthread_mutex_unlock(&stream->lock);
@@ -252,10 +253,11 @@ static bool start_thread(struct engine *engine, struct io_thread *thread) {
     return false;
 }
 
-struct engine *create_engine(int thread_count, size_t max_event_bytes) {
+struct engine *create_engine(int thread_count, size_t max_event_bytes, size_t small_hop_bytes) {
     struct engine *engine = calloc(1, sizeof *engine);
     if (!engine) return NULL;
     engine->max_event_bytes = max_event_bytes;
+    engine->small_hop_bytes = small_hop_bytes;
     pthread_mutex_init(&engine->lock, NULL);
     pthread_cond_init(&engine->has_capacity, NULL);
     STAILQ_INIT(&engine->events);
@@ -326,16 +328,54 @@ static bool enqueue_frame(struct stream *stream, struct outbound_frame *frame) {
     return was_idle;
 }
 
-/* On an idle stream, the caller writes the first chunk, which saves a thread switch. Return false if that fails. */
-bool send_frame(struct stream *stream, struct outbound_frame *frame) {
+static void mark_write_pending(struct stream *stream) {
+    pthread_mutex_lock(&stream->thread->engine->lock);
+    stream->is_write_pending = true;
+    pthread_mutex_unlock(&stream->thread->engine->lock);
+}
+
+/* The caller holds the lock of the idle `stream`, so no I/O thread sees the sender's memory. */
+static enum write_result write_borrowed_frame(struct stream *stream, struct outbound_frame *frame, bool fills_socket) {
+    mark_write_pending(stream);
+    stream->queued_bytes += frame->size;
+    stream->outbound_frame = frame;
+    stream->outbound_offset = 0;
+    enum write_result result;
+    do result = write_stream(stream, stream->thread->engine->caller_scratch);
+    while (fills_socket && result == WRITE_INCOMPLETE && !stream->unsent);
+    if (result != WRITE_FAILED && copy_unsent_payload(stream)) return result;
+    free_outbound_frame(stream->outbound_frame);
+    stream->outbound_frame = NULL;
+    return WRITE_FAILED;
+}
+
+/* On an idle stream, the caller encrypts directly from the sender's memory: the first chunk, or with `fills_socket`
+ * all that the socket takes. That saves a copy and a thread switch. Return false if the stream has failed. */
+bool send_frame(struct stream *stream, struct outbound_frame *frame, bool fills_socket) {
     struct engine *engine = stream->thread->engine;
     pthread_mutex_lock(&engine->lock);
-    bool was_idle = enqueue_frame(stream, frame);
+    bool is_idle = !stream->is_write_pending; /* Only this thread sets it. */
     pthread_mutex_unlock(&engine->lock);
-    if (!was_idle) return true;
+    bool is_copied = !is_idle && copy_payload(frame);
+    if (is_copied) {
+        pthread_mutex_lock(&engine->lock);
+        is_idle = enqueue_frame(stream, frame);
+        pthread_mutex_unlock(&engine->lock);
+        if (!is_idle) return true;
+    }
     ERR_clear_error();
     pthread_mutex_lock(&stream->lock);
-    bool is_flushed = flush_stream(stream, engine->caller_scratch);
+    enum write_result result = WRITE_FAILED;
+    if (is_copied) {
+        result = write_stream(stream, engine->caller_scratch);
+    } else if (is_idle) {
+        result = write_borrowed_frame(stream, frame, fills_socket);
+    } else {
+        free_outbound_frame(frame);
+        mark_write_pending(stream); /* No frame may follow the gap. */
+        snprintf(stream->error, ERROR_BYTES, "no memory for a frame");
+    }
+    bool is_flushed = finish_write(stream, result);
     if (!is_flushed) {
         struct event_queue events = STAILQ_HEAD_INITIALIZER(events);
         end_stream(stream, &events);
@@ -345,7 +385,7 @@ bool send_frame(struct stream *stream, struct outbound_frame *frame) {
     return is_flushed;
 }
 
-/* Leave the writing to the stream's thread. `notify_threads` must follow. */
+/* Leave the writing of a copied frame to the stream's thread. `notify_threads` must follow. */
 void schedule_frame(struct stream *stream, struct outbound_frame *frame) {
     struct io_thread *thread = stream->thread;
     pthread_mutex_lock(&thread->engine->lock);
@@ -359,7 +399,8 @@ size_t discard_frames(struct stream *stream, const void *key_prefix, size_t key_
     pthread_mutex_lock(&stream->thread->engine->lock);
     for (struct outbound_frame *frame = TAILQ_FIRST(&stream->queue), *next; frame; frame = next) {
         next = TAILQ_NEXT(frame, link);
-        if (frame->key_size >= key_prefix_size && !memcmp(frame->data + frame->size, key_prefix, key_prefix_size)) {
+        const uint8_t *key = frame->data + frame->head_size;
+        if (frame->key_size >= key_prefix_size && !memcmp(key, key_prefix, key_prefix_size)) {
             TAILQ_REMOVE(&stream->queue, frame, link);
             TAILQ_INSERT_TAIL(&discarded, frame, link);
             byte_count += frame->size;
@@ -367,7 +408,7 @@ size_t discard_frames(struct stream *stream, const void *key_prefix, size_t key_
     }
     pthread_mutex_unlock(&stream->thread->engine->lock);
     stream->queued_bytes -= byte_count;
-    for (struct outbound_frame *frame; (frame = TAILQ_FIRST(&discarded)); free(frame))
+    for (struct outbound_frame *frame; (frame = TAILQ_FIRST(&discarded)); free_outbound_frame(frame))
         TAILQ_REMOVE(&discarded, frame, link);
     return byte_count;
 }

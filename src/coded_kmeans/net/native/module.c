@@ -132,13 +132,13 @@ static PyObject *convert_payload(struct event *event) {
 
 static PyObject *create_engine_object(PyTypeObject *type, PyObject *arguments, PyObject *Py_UNUSED(keywords)) {
     int thread_count;
-    Py_ssize_t max_event_bytes;
-    if (!PyArg_ParseTuple(arguments, "in", &thread_count, &max_event_bytes)) return NULL;
+    Py_ssize_t max_event_bytes, small_hop_bytes;
+    if (!PyArg_ParseTuple(arguments, "inn", &thread_count, &max_event_bytes, &small_hop_bytes)) return NULL;
     REQUIRE(thread_count >= 1 && thread_count <= MAX_THREAD_COUNT, "thread_count must be 1 to %d", MAX_THREAD_COUNT);
     EngineObject *self = (EngineObject *)type->tp_alloc(type, 0);
     if (!self) return NULL;
     self->pid = getpid();
-    if ((self->engine = create_engine(thread_count, max_event_bytes))) return (PyObject *)self;
+    if ((self->engine = create_engine(thread_count, max_event_bytes, small_hop_bytes))) return (PyObject *)self;
     PyErr_SetFromErrno(PyExc_OSError);
     Py_DECREF(self);
     return NULL;
@@ -202,27 +202,33 @@ static PyObject *send_engine_hop(EngineObject *self, PyObject *arguments) {
         byte_count += message->payload.len;
         is_valid = check_frame_size(&header, &message->payload);
     }
+    struct engine *engine = self->engine;
+    bool is_small = !count || (size_t)byte_count / count * engine->open_stream_count < engine->small_hop_bytes;
     if (is_valid) {
-        PyThreadState *state = byte_count >= MIN_BYTES_WITHOUT_GIL ? PyEval_SaveThread() : NULL;
+        PyThreadState *state = !is_small && byte_count >= MIN_BYTES_WITHOUT_GIL ? PyEval_SaveThread() : NULL;
         for (struct message *each = messages; is_valid && each < messages + count; each++)
             is_valid = (each->frame = create_outbound_frame(header.buf, header.len, each->payload.buf,
-                                                            each->payload.len, key.buf, key.len, priority));
+                                                            each->payload.len, key.buf, key.len, priority)) &&
+                       (is_small || copy_payload(each->frame));
         if (state) PyEval_RestoreThread(state);
         if (!is_valid) PyErr_NoMemory();
     }
+    bool needs_flush = false, moves_all_hops = engine->small_hop_bytes == PY_SSIZE_T_MAX;
     for (struct message *each = messages; each < messages + count; each++) {
-        if (!is_valid || each->receiver->engine != self)
-            free(each->frame);
-        else if (byte_count / count * self->engine->open_stream_count < SMALL_HOP_BYTES &&
-                 !each->receiver->stream->thread->is_polling)
-            send_frame(each->receiver->stream, each->frame); /* A failure becomes an event. */
-        else
-            schedule_frame(each->receiver->stream, each->frame);
+        struct stream *stream = each->receiver->stream;
+        if (!is_valid || each->receiver->engine != self) {
+            free_outbound_frame(each->frame);
+        } else if (!is_small || (!moves_all_hops && stream->thread->is_polling && copy_payload(each->frame))) {
+            schedule_frame(stream, each->frame);
+            needs_flush = true;
+        } else {
+            send_frame(stream, each->frame, moves_all_hops); /* A failure becomes an event. */
+        }
         PyBuffer_Release(&each->payload);
     }
     PyMem_Free(messages);
     Py_DECREF(items);
-    return is_valid ? Py_NewRef(Py_None) : NULL;
+    return is_valid ? PyBool_FromLong(needs_flush) : NULL;
 }
 
 static PyObject *flush_engine(EngineObject *self, PyObject *Py_UNUSED(arguments)) {
@@ -380,7 +386,8 @@ static PyObject *send_stream_frame(StreamObject *self, PyObject *arguments) {
     struct outbound_frame *frame =
         create_outbound_frame(header.buf, header.len, payload.buf, payload.len, key.buf, key.len, priority);
     if (!frame) return PyErr_NoMemory();
-    return send_frame(self->stream, frame) ? Py_NewRef(Py_None) : PyErr_Format(tls_error, "%s", self->stream->error);
+    if (send_frame(self->stream, frame, false)) Py_RETURN_NONE;
+    return PyErr_Format(tls_error, "%s", self->stream->error);
 }
 
 static PyObject *discard_stream_frames(StreamObject *self, PyObject *arguments) {

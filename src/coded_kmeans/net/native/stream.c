@@ -68,7 +68,8 @@ struct stream *create_stream(SSL_CTX *context, bool is_server) {
 void release_stream_resources(struct stream *stream) {
     SSL_free(stream->ssl);
     stream->ssl = NULL;
-    free(stream->end_event), free(stream->inbound_frame), free(stream->outbound_frame), free(stream->unsent);
+    free(stream->end_event), free(stream->inbound_frame), free(stream->unsent);
+    free_outbound_frame(stream->outbound_frame);
 }
 
 /* The memory is not initialized, so a large frame takes pages as its bytes arrive. */
@@ -82,19 +83,43 @@ struct event *create_event(uint64_t stream_id, size_t header_size, size_t payloa
     return event;
 }
 
+/* The frame refers to `payload`. */
 struct outbound_frame *create_outbound_frame(const void *header, size_t header_size, const void *payload,
                                              size_t payload_size, const void *key, size_t key_size,
                                              long long priority) {
-    size_t size = PREFIX_BYTES + header_size + payload_size;
-    struct outbound_frame *frame = malloc(sizeof *frame + size + key_size);
+    size_t head_size = PREFIX_BYTES + header_size;
+    struct outbound_frame *frame = malloc(sizeof *frame + head_size + key_size);
     if (!frame) return NULL;
-    *frame = (struct outbound_frame){.priority = priority, .size = size, .key_size = key_size};
+    *frame = (struct outbound_frame){.priority = priority, .size = head_size + payload_size, .head_size = head_size,
+                                     .key_size = key_size, .payload = payload};
     uint32_t prefix[] = {htole32(header_size), htole32(payload_size)};
     memcpy(frame->data, prefix, PREFIX_BYTES);
     if (header_size) memcpy(frame->data + PREFIX_BYTES, header, header_size);
-    if (payload_size) memcpy(frame->data + PREFIX_BYTES + header_size, payload, payload_size);
-    if (key_size) memcpy(frame->data + size, key, key_size);
+    if (key_size) memcpy(frame->data + head_size, key, key_size);
     return frame;
+}
+
+/* Return false if there is no memory. */
+bool copy_payload(struct outbound_frame *frame) {
+    size_t size = frame->size - frame->head_size;
+    if (!size) return true;
+    if (!(frame->payload_copy = malloc(size))) return false;
+    frame->payload = memcpy(frame->payload_copy, frame->payload, size);
+    return true;
+}
+
+void free_outbound_frame(struct outbound_frame *frame) {
+    if (frame) free(frame->payload_copy);
+    free(frame);
+}
+
+/* Copy the part of the payload of `stream->outbound_frame` that is not encrypted yet. */
+bool copy_unsent_payload(struct stream *stream) {
+    struct outbound_frame *frame = stream->outbound_frame;
+    if (!frame) return true;
+    size_t encrypted_size = stream->outbound_offset - MIN(stream->outbound_offset, frame->head_size);
+    frame->payload += encrypted_size, frame->size -= encrypted_size, stream->outbound_offset -= encrypted_size;
+    return copy_payload(frame) || FAIL(stream, "no memory for a frame of %zu bytes", frame->size);
 }
 
 static bool record_tls_error(struct stream *stream) {
@@ -110,7 +135,8 @@ static bool begin_inbound_frame(struct stream *stream) {
     if (header_size > stream->limits.header_bytes || payload_size > stream->limits.payload_bytes)
         return FAIL(stream, "frame with header_bytes=%zu and payload_bytes=%zu exceeds the limits of %llu and %llu",
                     header_size, payload_size, stream->limits.header_bytes, stream->limits.payload_bytes);
-    bool is_small = (header_size + payload_size) * stream->thread->engine->open_stream_count < SMALL_HOP_BYTES;
+    const struct engine *engine = stream->thread->engine;
+    bool is_small = (header_size + payload_size) * engine->open_stream_count < engine->small_hop_bytes;
     stream->small_frame_count = is_small ? MIN(stream->small_frame_count + 1, RETURN_FRAME_COUNT) : 0;
     stream->inbound_offset = 0;
     stream->inbound_frame = create_event(stream->id, header_size, payload_size);
@@ -192,8 +218,10 @@ static bool encrypt_frames(struct stream *stream, uint8_t *plaintext) {
         const uint8_t *record = plaintext;
         for (size = 0; size < RECORD_BYTES && select_outbound_frame(stream);) {
             struct outbound_frame *frame = stream->outbound_frame;
-            size_t part_size = MIN(frame->size - stream->outbound_offset, RECORD_BYTES - size);
-            const uint8_t *part = frame->data + stream->outbound_offset;
+            size_t offset = stream->outbound_offset;
+            bool is_head = offset < frame->head_size;
+            size_t part_size = MIN((is_head ? frame->head_size : frame->size) - offset, RECORD_BYTES - size);
+            const uint8_t *part = is_head ? frame->data + offset : frame->payload + (offset - frame->head_size);
             bool is_last_part = (stream->outbound_offset += part_size) == frame->size;
             if (part_size == RECORD_BYTES && !is_last_part)
                 record = part;
@@ -201,7 +229,7 @@ static bool encrypt_frames(struct stream *stream, uint8_t *plaintext) {
                 memcpy(plaintext + size, part, part_size);
             size += part_size;
             if (is_last_part) {
-                free(frame);
+                free_outbound_frame(frame);
                 stream->outbound_frame = NULL;
             }
         }

@@ -19,18 +19,18 @@
 #define RECORD_BYTES SSL3_RT_MAX_PLAIN_LENGTH
 /* Bytes per system call. It also bounds the time for which one stream occupies a thread. */
 #define CHUNK_BYTES (256 * 1024)
-/* Waking an I/O thread costs more than a small frame does, so the event loop's thread moves hops below this size. */
-#define SMALL_HOP_BYTES (512 * 1024)
 #define MAX_THREAD_COUNT 8
 /* An I/O thread returns a stream to the event loop's thread after this many consecutive frames of small hops. */
 #define RETURN_FRAME_COUNT 4
 #define ERROR_BYTES 160
 
-/* `data` is the frame as on the wire, followed by its key. */
+/* On the wire, the first `head_size` bytes of `data` precede the payload. In `data`, the key follows them. */
 struct outbound_frame {
     TAILQ_ENTRY(outbound_frame) link;
     long long priority;
-    size_t size, key_size;
+    size_t size, head_size, key_size;
+    const uint8_t *payload; /* The sender's memory, until `copy_payload` has set it to `payload_copy`. */
+    uint8_t *payload_copy;
     uint8_t data[];
 };
 TAILQ_HEAD(outbound_queue, outbound_frame);
@@ -112,6 +112,7 @@ struct engine {
     atomic_uint open_stream_count;
     struct scratch *caller_scratch;
     size_t max_event_bytes;
+    size_t small_hop_bytes; /* The caller moves the hops below this size. */
 
     pthread_mutex_t lock;
     pthread_cond_t has_capacity;
@@ -128,6 +129,9 @@ struct stream *create_stream(SSL_CTX *context, bool is_server);
 struct event *create_event(uint64_t stream_id, size_t header_size, size_t payload_size);
 struct outbound_frame *create_outbound_frame(const void *header, size_t header_size, const void *payload,
                                              size_t payload_size, const void *key, size_t key_size, long long priority);
+bool copy_payload(struct outbound_frame *frame);
+void free_outbound_frame(struct outbound_frame *frame);
+bool copy_unsent_payload(struct stream *stream);
 bool replace_output_bio(struct stream *stream);
 bool replace_input_bio(struct stream *stream, struct event_queue *events);
 bool read_stream(struct stream *stream, struct scratch *scratch, size_t capacity, struct event_queue *events);
@@ -135,11 +139,11 @@ enum write_result write_stream(struct stream *stream, struct scratch *scratch);
 void release_stream_resources(struct stream *stream);
 
 /* engine.c. One thread at a time calls these. Those that can fail set errno. */
-struct engine *create_engine(int thread_count, size_t max_event_bytes);
+struct engine *create_engine(int thread_count, size_t max_event_bytes, size_t small_hop_bytes);
 void destroy_engine(struct engine *engine);
 bool attach_stream(struct engine *engine, struct stream *stream, int socket, uint64_t id, struct stream_limits limits);
 void start_reading(struct stream *stream);
-bool send_frame(struct stream *stream, struct outbound_frame *frame);
+bool send_frame(struct stream *stream, struct outbound_frame *frame, bool fills_socket);
 void schedule_frame(struct stream *stream, struct outbound_frame *frame);
 void notify_threads(struct engine *engine);
 size_t discard_frames(struct stream *stream, const void *key_prefix, size_t key_prefix_size);
