@@ -3,7 +3,6 @@
 python -m experiments.tournament_costs
 """
 
-import functools
 import itertools
 from unittest import mock
 
@@ -28,8 +27,8 @@ GROUP_ROW_PASS_COUNT = 300_000_000 * (PARAMETERS.iteration_count + 1)
 ROUND_TRIP_PRICES = (0, 2**11, 2**15)
 
 
-def count_costs(group: GroupParameters, period_count: int, form: str) -> dict[str, float]:
-    """Return the costs of a batch of one epoch, whose slices fill `period_count` periods of the code each."""
+def create_batch(group: GroupParameters, period_count: int, form: str) -> AssignTask:
+    """Return a batch of one epoch, whose slices fill `period_count` periods of the code each."""
     is_leader_form = form == "leader"
     mask_format = MaskFormat(PARAMETERS.score_bits, (1 if is_leader_form else period_count) * ROTATION_PERIOD, True)
     mask_format = replace(mask_format, hides_comparisons=form != "value", serves_one_leader=is_leader_form)
@@ -38,11 +37,16 @@ def count_costs(group: GroupParameters, period_count: int, form: str) -> dict[st
     slice_count = count_leader_slices(group) if is_leader_form else count_epoch_slices(group)
     block_count = slice_count * (unit_count // mask_format.count_block_units(PARAMETERS.cluster_count))
     names = tuple(map(str, range(plan_batch(group, PARAMETERS, block_count, mask_format).object_count)))
-    create_task = functools.partial(AssignTask, PARAMETERS, (), block_count, "", mask_format=mask_format, masks=names)
-    use = build_program(group, create_task(needs_labels=True, needs_totals=True)).predict_cost()
-    attempt_count = len(names) if is_leader_form else 1
+    return AssignTask(PARAMETERS, (), block_count, "", True, True, mask_format=mask_format, masks=names)
+
+
+def count_costs(group: GroupParameters, period_count: int, form: str) -> dict[str, float]:
+    task = create_batch(group, period_count, form)
+    use, mask_format, names = build_program(group, task).predict_cost(), task.mask_format, task.masks
+    assert mask_format is not None
+    attempt_count = len(names) if mask_format.serves_one_leader else 1
     preparation = build_program(group, PrepareTask(mask_format, len(names) // attempt_count)).predict_cost()
-    row_count = block_count * group.block_row_count
+    row_count = task.block_count * group.block_row_count
     return {
         "pass B/row": use.sent_bytes * group.size / row_count,
         "frames B/row": use.message_count * MESSAGE_OVERHEAD_BYTES * group.size / row_count,

@@ -11,7 +11,7 @@ Each file records one design decision: the problem, the options with their figur
 - [degree-reduction.md](degree-reduction.md): Resharing products without waiting for every worker
 - [nearest-center-selection.md](nearest-center-selection.md): Finding the lowest score on shares
 - [tournament.md](tournament.md): Gates against depth in the tournament
-- [arithmetic-tournament.md](arithmetic-tournament.md): A tournament whose minima stay in F_p, kept as a patch
+- [arithmetic-tournament.md](arithmetic-tournament.md): A tournament whose minima stay in F_p, and its leader masks
 - [triple-products.md](triple-products.md): Cluster sums without a full one-hot vector
 - [conversion-code.md](conversion-code.md): A code with fewer additions for the conversion to binary
 - [rotation-code.md](rotation-code.md): A conversion code whose coefficients are rotations

@@ -367,22 +367,3 @@ def test_masks_are_used_in_their_own_format_after_the_setting_changes(is_compact
     run = MaskedRun(scenario, prepare_cluster=prepare_cluster)
     assert not run.violations
     assert run.list_batches(is_masked=True) == [Success()] * 2 * BATCH_COUNT
-
-
-@pytest.mark.parametrize("is_interrupted", [False, True], ids=["no_fault", "crash"])
-def test_job_with_comparison_masks_is_exact(monkeypatch, is_interrupted):
-    """In a crash, S workers stop when the first slices begin."""
-
-    def kill_workers(cluster):
-        for machine in cluster.workers[:2] if is_interrupted else ():
-            machine.kill()
-            cluster.scheduler.call_later(5.0, machine.start)
-
-    monkeypatch.setattr(mask_planning, "PREFERS_COMPARISON_MASKS", True)
-    scenario = create_scenario(initial_centers=np.random.default_rng(1).random((5, 1)))
-    run = MaskedRun(scenario, prepare_cluster=call_at_stage(kill_workers, "slices"))
-    assert not run.violations
-    formats = [plan.task.mask_format for plan, _, _ in run.attempts if isinstance(plan.task, AssignTask)]
-    assert all(each.hides_comparisons for each in formats if each)
-    success_count = sum(isinstance(outcome, Success) for outcome in run.list_batches(is_masked=True))
-    assert success_count >= (1 if is_interrupted else BATCH_COUNT * PASS_COUNT)

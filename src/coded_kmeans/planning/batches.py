@@ -7,6 +7,7 @@ from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.records import JobRecord, Manifest, list_group_segments
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.release import choose_release_rule
+from coded_kmeans.planning.masks import plan_job_masks
 from coded_kmeans.planning.sizing import choose_batch_sizes, choose_task_memory_bytes
 
 HOLDER_BYTES_PER_BLOCK = 96
@@ -29,6 +30,7 @@ def plan_batches(cluster: ClusterConfig, job: JobRecord, manifests: Sequence[Man
     layout, holder_count = job.get_layout(cluster), len({manifest.holder for manifest in manifests})
     rule = choose_release_rule(job.parameters, holder_count, job.parameters.iteration_count)
     memory_bytes = choose_task_memory_bytes(cluster.worker_memory_budget_bytes)
+    plan = plan_job_masks(cluster, job) if job.uses_leader_masks else None
 
     def plan_group(group_index: int) -> tuple[int, ...]:
         segments = [
@@ -36,7 +38,11 @@ def plan_batches(cluster: ClusterConfig, job: JobRecord, manifests: Sequence[Man
             for manifest in manifests
             for segment in list_group_segments([manifest], group_index)
         ]
-        sizes = choose_batch_sizes([block_count for _, block_count in segments], job.batch_block_limit, job.lane_count)
+        block_counts = [block_count for _, block_count in segments]
+        if plan:
+            sizes = plan.choose_batch_sizes(block_counts)
+        else:
+            sizes = choose_batch_sizes(block_counts, job.batch_block_limit, job.lane_count)
         if not rule.holder_count:
             return sizes
         ranges = itertools.pairwise(itertools.accumulate(sizes, initial=0))

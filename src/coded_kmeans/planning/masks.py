@@ -2,15 +2,19 @@
 
 import functools
 import itertools
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.records import JobRecord
+from coded_kmeans.api.tasks import AssignTask
 from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.layout import ShareLayout
-from coded_kmeans.mpc.masks.format import MaskFormat, fits_comparison_mask, fits_mask
+from coded_kmeans.mpc.masks.format import MaskFormat, count_leader_slices, fits_mask
+from coded_kmeans.mpc.masks.slicing import MAXIMUM_MASK_UNITS
 from coded_kmeans.mpc.slices.agreement import count_epoch_slices
 from coded_kmeans.planning.sizing import choose_batch_sizes, count_batches
 
@@ -23,9 +27,10 @@ MAXIMUM_OBJECTS_PER_BATCH = 128
 """A batch that needs more is far larger than `expected_row_count` implied, and uses no stored masks."""
 MAXIMUM_OBJECTS_PER_GROUP = 50_000
 """Of one job. Every coordinator holds every worker's object names in memory."""
-PREFERS_COMPARISON_MASKS = False
-"""They save 23% of a pass's traffic, but take 2.2 times the disk, and their CPU time is not measured. Turn them on
-where the uplinks limit a pass and the mask budget still covers every pass (journal/arithmetic-tournament.md)."""
+LEADER_OBJECTS_PER_BATCH = 3
+"""An object of leader masks is one preparation, which needs about 1.4 times the memory of a batch of its size."""
+BATCH_LIMIT_TOLERANCE = 1.1
+"""A batch may exceed the job's limit by this factor, so that it fills whole objects of leader masks."""
 
 
 @dataclass(frozen=True)
@@ -42,6 +47,25 @@ class MaskPlan:
     def fits_batch(self, block_count: int) -> bool:
         return self.count_batch_objects(min(max(block_count, 1), self.batch_block_limit)) <= MAXIMUM_OBJECTS_PER_BATCH
 
+    def create_task(self, block_count: int, needs_totals: bool = True, uses_masks: bool = True) -> AssignTask:
+        """Return a batch for predictions."""
+        task = AssignTask(self.layout.parameters, (), block_count, "", True, needs_totals)
+        names = tuple(map(str, range(self.count_batch_objects(block_count))))
+        return replace(task, masks=names, mask_format=self.mask_format) if uses_masks else task
+
+    def choose_batch_sizes(self, block_counts: Sequence[int]) -> tuple[int, ...]:
+        """Return the segment counts of the batches of segments of `block_counts`."""
+        return choose_batch_sizes(list(block_counts), self.batch_block_limit, self.lane_count)
+
+    def list_batches(self, block_count: int) -> Mapping[int, int]:
+        """Return the typical number of a pass's batches of each block count."""
+        count = count_batches(block_count, self.segment_block_count, self.batch_block_limit, self.lane_count)
+        return {max(round(block_count / count), 1): count}
+
+    def bound_pass_objects(self, block_count: int) -> int:
+        """Return a number of objects that suffices wherever the segments end."""
+        return _bound_pass_objects(self, block_count)
+
     def count_attempt_objects(self) -> int:
         """Return the most objects that one attempt prepares: those of one epoch."""
         return max(count_epoch_slices(self.layout.group) // self.mask_format.masks_per_object, 1)
@@ -49,12 +73,39 @@ class MaskPlan:
     def count_job_objects(self, block_counts: Sequence[int], missing_block_count: int) -> int:
         """Return one group's objects for all passes over segments of `block_counts` and the blocks yet to come."""
         if missing_block_count:
-            count = _bound_pass_objects(self, sum(block_counts) + missing_block_count)
+            count = self.bound_pass_objects(sum(block_counts) + missing_block_count)
         else:
-            sizes = choose_batch_sizes(list(block_counts), self.batch_block_limit, self.lane_count)
-            remaining = iter(block_counts)
+            remaining, sizes = iter(block_counts), self.choose_batch_sizes(block_counts)
             count = sum(self.count_batch_objects(sum(itertools.islice(remaining, size))) for size in sizes)
         return count * (self.layout.parameters.iteration_count + 1)
+
+
+@dataclass(frozen=True)
+class LeaderMaskPlan(MaskPlan):
+    """A batch consumes whole objects, each for all its slices. So every batch but the last is as large as possible."""
+
+    def choose_batch_sizes(self, block_counts: Sequence[int]) -> tuple[int, ...]:
+        sizes, free_block_count = list[int](), 0
+        for block_count in block_counts:
+            if block_count > free_block_count or not sizes:
+                sizes.append(0)
+                free_block_count = self.batch_block_limit
+            sizes[-1] += 1
+            free_block_count -= block_count
+        return tuple(sizes) if sum(block_counts) else ()
+
+    def list_batches(self, block_count: int) -> Mapping[int, int]:
+        """Each batch but the last lacks less than a segment."""
+        size = self.batch_block_limit - self.segment_block_count + 1
+        full_count = max(-(-(block_count - self.batch_block_limit) // size), 0)
+        return Counter({size: full_count}) + Counter([max(block_count - full_count * size, 1)])
+
+    def bound_pass_objects(self, block_count: int) -> int:
+        *full_sizes, last_size = Counter(self.list_batches(block_count)).elements()
+        return len(full_sizes) * self.count_batch_objects(self.batch_block_limit) + self.count_batch_objects(last_size)
+
+    def count_attempt_objects(self) -> int:
+        return 1
 
 
 def _list_batch_sizes(block_count: int, segment_block_count: int, block_limit: int, lane_count: int) -> range:
@@ -67,7 +118,7 @@ def _list_batch_sizes(block_count: int, segment_block_count: int, block_limit: i
 
 @functools.lru_cache(256)
 def _bound_pass_objects(plan: MaskPlan, block_count: int) -> int:
-    """Return a number of objects that suffices wherever the segments end. The largest one decides the batch count."""
+    """The largest segment decides the batch count."""
     limits, count_objects = (plan.batch_block_limit, plan.lane_count), functools.cache(plan.count_batch_objects)
     block_units = plan.mask_format.count_block_units(plan.layout.parameters.cluster_count)
     object_units = plan.mask_format.masks_per_object * plan.mask_format.count_units(plan.layout.group)
@@ -81,9 +132,43 @@ def _bound_pass_objects(plan: MaskPlan, block_count: int) -> int:
     return max(itertools.starmap(bound_objects, sizes.items()))
 
 
+def count_expected_blocks(cluster: ClusterConfig, layout: ShareLayout) -> int:
+    """Return one group's blocks of the job's `expected_row_count`."""
+    return -(-layout.count_blocks(layout.parameters.expected_row_count or 0) // cluster.group_count)
+
+
+def _plan_leader_masks(plan: MaskPlan, block_count: int) -> MaskPlan | None:
+    """`plan` has the value masks for batches of at most `block_count` blocks."""
+    group, parameters = plan.layout.group, plan.layout.parameters
+    mask_format = replace(plan.mask_format, hides_comparisons=True, serves_one_leader=True, is_compact=False)
+    code, slice_count = mask_format.get_code(group), count_leader_slices(group)
+    block_units, period_units = mask_format.count_block_units(parameters.cluster_count), len(code.pivots) * code.period
+    slice_units = -(-block_count // slice_count) * block_units
+    object_units = min(
+        max(slice_units // LEADER_OBJECTS_PER_BATCH, MINIMUM_OBJECT_UNITS), slice_units, MAXIMUM_MASK_UNITS
+    )
+    object_units = max(object_units, block_units)
+    period_count = max(object_units // period_units, 1) if code.period > 1 else -(-object_units // period_units)
+    mask_format = replace(mask_format, coordinate_unit_count=period_count * code.period, masks_per_object=1)
+    if not mask_format.is_possible(group):
+        return None
+    largest_limit, object_units = int(BATCH_LIMIT_TOLERANCE * plan.batch_block_limit), mask_format.count_units(group)
+    object_count = min(largest_limit // slice_count * block_units // object_units, MAXIMUM_OBJECTS_PER_BATCH)
+    block_limit = slice_count * (object_count * object_units // block_units) or plan.batch_block_limit
+    mask_format = mask_format.add_label_masks(group, parameters.cluster_count, parameters.label_bits)
+    return LeaderMaskPlan(
+        plan.layout, mask_format, max(block_limit, plan.segment_block_count), plan.segment_block_count
+    )
+
+
 @functools.lru_cache(64)
 def plan_masks(
-    cluster: ClusterConfig, layout: ShareLayout, batch_block_limit: int, segment_block_count: int, lane_count: int = 0
+    cluster: ClusterConfig,
+    layout: ShareLayout,
+    batch_block_limit: int,
+    segment_block_count: int,
+    lane_count: int = 0,
+    uses_leader_masks: bool = False,
 ) -> MaskPlan | None:
     """Return None without `expected_row_count`, for a single cluster, and for scores that leave no guard bit."""
     parameters = layout.parameters
@@ -93,14 +178,19 @@ def plan_masks(
         or not fits_mask(layout.group, parameters.score_bits)
     ):
         return None
-    block_count = -(-layout.count_blocks(parameters.expected_row_count) // cluster.group_count)
+    block_count = count_expected_blocks(cluster, layout)
     block_count += int(PADDING_FRACTION * block_count)
     largest_size = _list_batch_sizes(block_count, segment_block_count, batch_block_limit, lane_count)[-1]
     slicing = plan_batch(layout.group, parameters, largest_size)
     least_count = min(-(-MINIMUM_OBJECT_UNITS // slicing.mask_format.count_units(layout.group)), slicing.slice_count)
     count = max(-(-slicing.slice_count // OBJECTS_PER_BATCH), least_count)
     mask_format = replace(slicing.mask_format, is_compact=cluster.compact_masks, masks_per_object=count)
-    if PREFERS_COMPARISON_MASKS and not cluster.compact_masks:
-        mask_format = replace(mask_format, hides_comparisons=fits_comparison_mask(layout.group, parameters.score_bits))
     mask_format = mask_format.add_label_masks(layout.group, parameters.cluster_count, parameters.label_bits)
-    return MaskPlan(layout, mask_format, batch_block_limit, segment_block_count, lane_count)
+    plan = MaskPlan(layout, mask_format, batch_block_limit, segment_block_count, lane_count)
+    return _plan_leader_masks(plan, min(block_count, batch_block_limit)) if uses_leader_masks else plan
+
+
+def plan_job_masks(cluster: ClusterConfig, job: JobRecord) -> MaskPlan | None:
+    layout = job.get_layout(cluster)
+    sizes = job.batch_block_limit, layout.count_blocks(job.segment_row_count)
+    return plan_masks(cluster, layout, *sizes, job.lane_count, job.uses_leader_masks)

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Literal, NamedTuple, TypeAlias
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.errors import InvalidInputError
@@ -14,6 +14,7 @@ from coded_kmeans.planning.timing import Attempts, Machine, Pauses, Resource, co
 from coded_kmeans.planning.workload import Workload
 
 BASE_MEMORY_BYTES = 90 * 2**20
+MaskForm: TypeAlias = Literal["none", "value", "compact", "leader"]
 
 
 @dataclass(frozen=True)
@@ -49,6 +50,7 @@ class Prediction:
     peak_worker_bytes: int
     paused_peak_worker_bytes: int
     worker_disk_bytes: int
+    mask_form: MaskForm
     mask_coverage: float
     mask_worker_bytes: int
     preparation_seconds: float
@@ -87,7 +89,10 @@ class JobAttempts:
         self.update, self._iteration_count = workload.predict_update(), workload.parameters.iteration_count
         self._masked_passes, self.mask_coverage, self.mask_bytes = self.passes, 0.0, 0
         self._preparation: Attempts = {}
+        self.mask_form: MaskForm = "none"
         if plan:
+            value_form: MaskForm = "compact" if plan.mask_format.is_compact else "value"
+            self.mask_form = "leader" if plan.mask_format.serves_one_leader else value_form
             self._masked_passes = [workload.predict_pass(needs_totals, plan) for needs_totals in (True, False)]
             self._preparation = workload.predict_preparation(plan, mask_count)
             self.mask_coverage = mask_count / needed_count
@@ -228,6 +233,7 @@ def predict_job(
         peak_worker_bytes=memory_bytes,
         paused_peak_worker_bytes=memory_bytes,
         worker_disk_bytes=sizing.count_disk_bytes(layout, workload.block_count, sum(workload.batches.values())),
+        mask_form=job.mask_form,
         mask_coverage=job.mask_coverage,
         mask_worker_bytes=job.mask_bytes,
         preparation_seconds=seconds.preparation,

@@ -1,12 +1,13 @@
 """Predicts each site's traffic, the job without it, and the uplink that the window needs (journal/sites.md)."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 
 from coded_kmeans.api.sites import SiteProperties
 from coded_kmeans.planning.prediction import JobAttempts, create_pauses
 from coded_kmeans.planning.timing import TCP_PAYLOAD_BYTES_PER_MEGABIT, Machine, Pauses
+from coded_kmeans.planning.uplinks import compute_uplink_factor, compute_worker_rate, limit_lane_count
 from coded_kmeans.planning.workload import Workload
 
 BISECTION_STEP_COUNT = 40
@@ -22,8 +23,7 @@ class SiteLoad:
     """Whether the etcd members of the other sites are no majority."""
 
     def compute_uplink_factor(self, group_size: int) -> float:
-        """Return the uplink's bytes for each byte that every worker sends, in equal parts to its group's members."""
-        return sum(count * (group_size - count) / (group_size - 1) for count in self.member_counts)
+        return compute_uplink_factor(self.member_counts, group_size)
 
 
 @dataclass(frozen=True)
@@ -39,28 +39,30 @@ class SitePrediction:
     outage_required_megabits_per_second: float | None
 
 
+def find_uplink_rate(loads: Sequence[SiteLoad], group_size: int) -> float:
+    return compute_worker_rate(((load.site, load.member_counts) for load in loads), group_size)
+
+
 def limit_machine(machine: Machine, loads: Sequence[SiteLoad], group_size: int) -> Machine:
     """Return `machine` at the rate of the slowest site's workers, with the delay between the two furthest sites."""
     loads = [load for load in loads if any(load.member_counts)]
-    rates = [
-        load.site.uplink_megabits_per_second * TCP_PAYLOAD_BYTES_PER_MEGABIT / factor
-        for load in loads
-        if load.site.uplink_megabits_per_second and (factor := load.compute_uplink_factor(group_size))
-    ]
     round_trips = sorted(load.site.round_trip_milliseconds or 0 for load in loads)
     one_way_seconds = sum(round_trips[-2:]) / 4000 if len(loads) > 1 else 0
     return replace(
         machine,
-        bytes_per_second=min([machine.bytes_per_second, *rates]),
+        bytes_per_second=min(machine.bytes_per_second, find_uplink_rate(loads, group_size)),
         hop_seconds=machine.hop_seconds + one_way_seconds,
     )
 
 
-def _find_required_rate(job: JobAttempts, machine: Machine, pauses: Pauses, window_seconds: float) -> float | None:
+def _find_required_rate(
+    get_job: Callable[[float], JobAttempts], machine: Machine, pauses: Pauses, window_seconds: float
+) -> float | None:
     """Return the lowest Mbit/s per worker with which the job meets the window, or None if `machine` is too slow."""
 
     def meets_window(bytes_per_second: float) -> bool:
-        return job.predict_seconds(replace(machine, bytes_per_second=bytes_per_second), pauses).job <= window_seconds
+        limited_machine = replace(machine, bytes_per_second=bytes_per_second)
+        return get_job(bytes_per_second).predict_seconds(limited_machine, pauses).job <= window_seconds
 
     insufficient_rate, sufficient_rate = 0.0, machine.bytes_per_second
     if not meets_window(sufficient_rate):
@@ -77,7 +79,15 @@ def predict_sites(
     workload: Workload, machine: Machine, loads: Sequence[SiteLoad], paused_count: int | None, window_seconds: float
 ) -> list[SitePrediction]:
     """`machine` describes a worker without the limits of the sites."""
-    job, group_size = JobAttempts(workload), workload.cluster.group_size
+    jobs: dict[int, JobAttempts] = {}
+
+    def get_job(bytes_per_second: float) -> JobAttempts:
+        """The uplinks decide for how many lanes the batches are sized."""
+        if (lane_count := limit_lane_count(workload.lane_count, bytes_per_second)) not in jobs:
+            jobs[lane_count] = JobAttempts(replace(workload, uplink_bytes_per_second=bytes_per_second))
+        return jobs[lane_count]
+
+    job, group_size = get_job(workload.uplink_bytes_per_second), workload.cluster.group_size
     pauses = create_pauses(workload.cluster, paused_count)
     outages = {
         load.site.name: outage
@@ -86,9 +96,9 @@ def predict_sites(
         and math.isfinite((outage := replace(pauses, down_counts=load.member_counts)).predict_factor())
     }
     delayed_machine = replace(machine, hop_seconds=limit_machine(machine, loads, group_size).hop_seconds)
-    rate = _find_required_rate(job, delayed_machine, pauses, window_seconds)
+    rate = _find_required_rate(get_job, delayed_machine, pauses, window_seconds)
     worst_outage = max(outages.values(), key=Pauses.predict_factor, default=None)
-    outage_rate = _find_required_rate(job, delayed_machine, worst_outage, window_seconds) if worst_outage else None
+    outage_rate = _find_required_rate(get_job, delayed_machine, worst_outage, window_seconds) if worst_outage else None
     worker_bytes = job.count_traffic(workload.cluster).job / (workload.cluster.group_count * group_size)
 
     def predict_site(load: SiteLoad) -> SitePrediction:

@@ -1,5 +1,6 @@
 """The attempts of one group in a job, with the costs and sizes that the coordinator itself uses."""
 
+import math
 from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, replace
@@ -28,10 +29,12 @@ from coded_kmeans.lloyd.release import choose_release_rule
 from coded_kmeans.lloyd.seeding.plan import SeedingPlan, count_sampled_rows
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.planning import sizing
-from coded_kmeans.planning.masks import MAXIMUM_OBJECTS_PER_GROUP, MaskPlan, plan_masks
+from coded_kmeans.planning.mask_choice import Resources, prefers_leader_masks
+from coded_kmeans.planning.masks import MAXIMUM_OBJECTS_PER_GROUP, LeaderMaskPlan, MaskPlan, plan_masks
 from coded_kmeans.planning.programs import build_program
 from coded_kmeans.planning.seeding import choose_perturbed_center_count, choose_round_count
 from coded_kmeans.planning.timing import Attempts
+from coded_kmeans.planning.uplinks import limit_lane_count
 
 MAXIMUM_BATCH_COUNT = 1_000_000
 
@@ -48,6 +51,8 @@ class Workload:
     parameters: JobParameters
     holder_row_counts: tuple[int, ...]
     lane_count: int = 0
+    uplink_bytes_per_second: float = math.inf
+    """What the sites' uplinks leave each worker."""
 
     @cached_property
     def layout(self) -> ShareLayout:
@@ -62,9 +67,13 @@ class Workload:
     def block_count(self) -> int:
         return -(-sum(self.holder_block_counts) // self.cluster.group_count)
 
+    @property
+    def _job_lane_count(self) -> int:
+        return limit_lane_count(self.lane_count, self.uplink_bytes_per_second)
+
     @cached_property
     def _block_limit(self) -> int:
-        return sizing.choose_batch_block_limit(self.cluster, self.parameters, self.lane_count)
+        return sizing.choose_batch_block_limit(self.cluster, self.parameters, self._job_lane_count)
 
     @cached_property
     def _segment_block_count(self) -> int:
@@ -78,7 +87,9 @@ class Workload:
                 f"a group would have more than {MAXIMUM_BATCH_COUNT} batches per pass; add workers or worker memory"
             )
         segment_block_count = min(self._segment_block_count, max(self.holder_block_counts))
-        batch_count = sizing.count_batches(self.block_count, segment_block_count, self._block_limit, self.lane_count)
+        batch_count = sizing.count_batches(
+            self.block_count, segment_block_count, self._block_limit, self._job_lane_count
+        )
         return {max(round(self.block_count / batch_count), 1): batch_count}
 
     def _predict_cost(self, task: Task) -> Cost:
@@ -87,13 +98,13 @@ class Workload:
     def predict_pass(self, needs_totals: bool, plan: MaskPlan | None = None) -> Attempts:
         """Return the batches of one pass, on the masks of `plan` if there is one."""
         attempts = Counter[Cost]()
-        for block_count, count in self.batches.items():
+        for block_count, count in self._list_batches(plan).items():
             task = AssignTask(self.parameters, (), block_count, "", True, needs_totals)
-            if plan:
-                names = tuple(map(str, range(plan.count_batch_objects(block_count))))
-                task = msgspec.structs.replace(task, masks=names, mask_format=plan.mask_format)
-            attempts[self._predict_cost(task)] += count
+            attempts[self._predict_cost(plan.create_task(block_count, needs_totals) if plan else task)] += count
         return attempts
+
+    def _list_batches(self, plan: MaskPlan | None) -> Mapping[int, int]:
+        return plan.list_batches(self.block_count) if isinstance(plan, LeaderMaskPlan) else self.batches
 
     def predict_update(self) -> list[Cost]:
         """Include the gather of the totals and the scatter of the centers, which run for all other groups at once."""
@@ -137,15 +148,17 @@ class Workload:
 
     def count_masks(self) -> tuple[MaskPlan | None, int, int]:
         """Return the masks' plan, the objects that the job needs, and how many fit. Without a budget, all do."""
-        plan = plan_masks(self.cluster, self.layout, self._block_limit, self._segment_block_count, self.lane_count)
-        if plan is None:
+        arguments = self.cluster, self.layout, self._block_limit, self._segment_block_count, self._job_lane_count
+        resources = Resources(self.uplink_bytes_per_second, self.lane_count)
+        if (plan := plan_masks(*arguments, prefers_leader_masks(*arguments, resources))) is None:
             return None, 0, 0
-        pass_count = sum(plan.count_batch_objects(block_count) * count for block_count, count in self.batches.items())
+        batches = self._list_batches(plan)
+        pass_count = sum(plan.count_batch_objects(block_count) * count for block_count, count in batches.items())
         needed_count = pass_count * (self.parameters.iteration_count + 1)
         count = min(needed_count, MAXIMUM_OBJECTS_PER_GROUP)
         if (budget_bytes := self.cluster.mask_storage_bytes) is not None:
             count = min(budget_bytes // plan.mask_format.estimate_largest_bytes(self.layout.group), count)
-        return (plan, needed_count, count) if count >= plan.count_batch_objects(min(self.batches)) else (None, 0, 0)
+        return (plan, needed_count, count) if count >= plan.count_batch_objects(min(batches)) else (None, 0, 0)
 
     def predict_preparation(self, plan: MaskPlan, object_count: int) -> Attempts:
         attempt_object_count = plan.count_attempt_objects()

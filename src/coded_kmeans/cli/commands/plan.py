@@ -110,7 +110,7 @@ def plan_job(
     from coded_kmeans.lloyd.limits import MAX_FEATURE_COUNT
     from coded_kmeans.lloyd.parameters import JobParameters
     from coded_kmeans.planning.prediction import predict_job
-    from coded_kmeans.planning.sites import limit_machine, predict_sites
+    from coded_kmeans.planning.sites import find_uplink_rate, limit_machine, predict_sites
     from coded_kmeans.planning.workload import Workload
 
     for option, value, maximum in (
@@ -161,7 +161,9 @@ def plan_job(
         lower_bounds=(0.0,) * shape.feature_count,
         upper_bounds=(1.0,) * shape.feature_count,
     )
-    workload = Workload(cluster, parameters, data.holder_row_counts, machine.lane_count)
+    workload = Workload(
+        cluster, parameters, data.holder_row_counts, machine.lane_count, find_uplink_rate(loads, group.size)
+    )
     limited_machine = limit_machine(machine, loads, group.size)
     prediction = dataclasses.asdict(predict_job(workload, limited_machine, paused_count, operator_count))
     sites = predict_sites(workload, machine, loads, paused_count, 3600 * window_hours) if loads else []

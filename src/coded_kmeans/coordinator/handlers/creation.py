@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Awaitable, Callable
 from typing import TypeAlias
 
@@ -33,8 +34,10 @@ from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.parameters import SEEDING_VERSION
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
+from coded_kmeans.planning.mask_choice import Resources, prefers_leader_masks
 from coded_kmeans.planning.sizing import choose_batch_block_limit, choose_segment_block_count, count_disk_bytes
 from coded_kmeans.planning.start_memory import check_start_memory
+from coded_kmeans.planning.uplinks import find_worker_rate, limit_lane_count
 
 NameConfirmation: TypeAlias = Callable[[str, str], Awaitable[None]]
 """As `Confirmation.confirm_name_usage`."""
@@ -118,11 +121,18 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
         if all(mask.bit_count() <= cluster.fault_threshold for mask in lacking_masks):
             raise UnavailableError(f"too few workers of groups {missing} are responsive to confirm the initial centers")
         raise RefusedError(f"groups {missing} do not hold initial center shares of {byte_count} bytes on a quorum")
-    lane_count = context.count_lanes()
+    bytes_per_second = find_worker_rate(cluster, list(map(context.get_members, range(cluster.group_count))))
+    preparation_seconds = math.inf if request.cutoff is None else max(request.cutoff - context.get_time(), 0)
+    resources = Resources(bytes_per_second, context.count_lanes(), preparation_seconds)
+    lane_count = limit_lane_count(resources.lane_count, bytes_per_second)
     batch_block_limit = await asyncio.to_thread(choose_batch_block_limit, cluster, parameters, lane_count)
     if not encodings:
         await asyncio.to_thread(check_start_memory, cluster, parameters, batch_block_limit, warm_start is not None)
     segment_block_count = await asyncio.to_thread(choose_segment_block_count, layout, batch_block_limit)
+    sizes = batch_block_limit, segment_block_count, lane_count
+    uses_leader_masks = await asyncio.to_thread(
+        prefers_leader_masks, cluster, ShareLayout(cluster.group, parameters), *sizes, resources
+    )
     return JobRecord(
         job_id=job_id,
         parameters=parameters,
@@ -132,6 +142,7 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
         segment_row_count=segment_block_count * cluster.group.block_row_count,
         batch_block_limit=batch_block_limit,
         lane_count=lane_count,
+        uses_leader_masks=uses_leader_masks,
         cutoff=request.cutoff,
         created_at=context.get_time(),
         name=request.name,

@@ -13,7 +13,7 @@ from coded_kmeans.coordinator.masks.availability import Members, count_tolerated
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.results import get_writable_mask
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
-from coded_kmeans.planning.masks import MAXIMUM_OBJECTS_PER_GROUP, MaskPlan, plan_masks
+from coded_kmeans.planning.masks import MAXIMUM_OBJECTS_PER_GROUP, MaskPlan, plan_job_masks
 
 CATCH_UP_SECONDS = 60.0
 """How long a preparation waits for a member that is silent or makes no progress. Masks are never repaired."""
@@ -60,14 +60,13 @@ def format_mask_prefix(job_id: str, plan: MaskPlan) -> str:
 
 def get_mask_plan(context: Context, progress: JobProgress) -> MaskPlan | None:
     """A job keeps the form of its existing masks if `compact_masks` changes."""
-    job, layout, cluster = progress.job, progress.layout, context.cluster
-    arguments = layout, job.batch_block_limit, layout.count_blocks(job.segment_row_count), job.lane_count
+    job, cluster = progress.job, context.cluster
     for each in (cluster, replace(cluster, compact_masks=not cluster.compact_masks)):
-        if plan := plan_masks(each, *arguments):
+        if plan := plan_job_masks(each, job):
             prefix = format_mask_prefix(job.job_id, plan)
             if any(name.startswith(prefix) for name in context.registry.job_objects.get(job.job_id, ())):
                 return plan
-    return plan_masks(cluster, *arguments)
+    return plan_job_masks(cluster, job)
 
 
 def find_objects(context: Context, job_id: str, plan: MaskPlan) -> dict[str, int]:

@@ -205,15 +205,19 @@ class MaskPool:
         task = PrepareTask(plan.mask_format, count)
         if not self._memory.admits_attempt(predict_task_cost(plan.layout.group, task)):
             return None
+        workers, omitted_workers = context.get_members(self._group_index), set(context.suspects.excluded_workers)
+        if plan.mask_format.serves_one_leader:  # The attempt itself waits for every member that may still lead.
+            present_workers = iterate_mask(get_members(context, self._group_index).present)
+            omitted_workers.update(set(workers).difference(present_workers))
         attempt = Attempt(
             context.registry,
             plan.layout.group,
             task=task,
             group_index=self._group_index,
             fence=self._fence,
-            workers=context.get_members(self._group_index),
+            workers=workers,
             job_id=job_id,
-            omitted_workers=context.suspects.excluded_workers,
+            omitted_workers=omitted_workers,
             timeout_factor=1 + min(self._delay_seconds, 7),
             follows_failure=self._delay_seconds > 0,
             leaders=self._leaders,

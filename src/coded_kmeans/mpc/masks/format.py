@@ -178,10 +178,6 @@ def fits_mask(group: GroupParameters, bit_count: int) -> bool:
     return MaskFormat(bit_count, 1).is_possible(group)
 
 
-def fits_comparison_mask(group: GroupParameters, bit_count: int) -> bool:
-    return MaskFormat(bit_count, 1, hides_comparisons=True).is_possible(group)
-
-
 def count_leader_slices(group: GroupParameters) -> int:
     """Return the most slices of a batch with leader masks. Any quorum can lead them."""
     return min(math.ceil(LEADER_SLICE_FRACTION * group.size), group.quorum)
