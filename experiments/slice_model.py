@@ -237,7 +237,14 @@ class Model:
                 self.core.set_down(position, True)
         generator = random.Random(f"{options.seed}/{int(self.now / options.pause_seconds + options.seed * 0.37)}")
         running = [each for each in range(GROUP_SIZE * options.groups) if each % GROUP_SIZE not in self.killed]
-        paused = [each for each in generator.sample(running, options.paused) if each < GROUP_SIZE] + self.killed
+        all_paused = generator.sample(running, options.paused)
+        paused = [each for each in all_paused if each < GROUP_SIZE] + self.killed
+        if (
+            options.groups == 2 and not options.slow_site
+        ):  # A stalled group leaves its half of the uplinks to the other.
+            is_other_stalled = len(all_paused) - len(paused) + 2 * len(self.killed) > options.fault_threshold
+            for site in range(options.sites):
+                self.core.set_uplink(site, int((1 + is_other_stalled) * self.uplink_rate / 1e3))
         self.pause_times = {position: self.pause_times.get(position, self.now) for position in paused}
         for position in POSITIONS:
             self.core.set_paused(position, position in self.pause_times)

@@ -87,7 +87,8 @@ Each file records one design decision: the problem, the options with their figur
 - [slice-frames.md](slice-frames.md): The cost of moving slices' frames
 - [tls-key-limit.md](tls-key-limit.md): Replacing connections before the AES-GCM key limit
 - [proxy.md](proxy.md): Clients that connect through `HTTPS_PROXY`
-- [sites.md](sites.md): Sites, their emulation, NAT and IPv6, and the plan for a slow or lost site
+- [sites.md](sites.md): Sites, their emulation, NAT and IPv6
+- [site-rates.md](site-rates.md): The rate behind full uplinks, with a slow or lost site, and the default fault threshold
 - [site-status.md](site-status.md): Lateness and failing links by site, the finish estimate, and a trial of `cluster check`
 
 ## Operation

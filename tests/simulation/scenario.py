@@ -8,9 +8,10 @@ import numpy as np
 from msgspec import structs
 
 from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.sites import Site, SiteHost
 from coded_kmeans.coding.group import GroupParameters
 from tests.simulation.corruption import PERMANENT_CORRUPTION_KINDS, TRANSIENT_CORRUPTION_KINDS
-from tests.simulation.degradation import DEGRADATION_KINDS
+from tests.simulation.degradation import DEGRADATION_KINDS, SITE_FAULT_KINDS
 from tests.simulation.faults import (
     DATA_LOSS_KINDS,
     FAULT_KINDS,
@@ -47,6 +48,9 @@ FIRST_ROLE_SEED = 400_000
 """From this seed on, up to three jobs compete for memory and leaders, and faults aim at roles and early batches."""
 FIRST_DEGRADATION_SEED = 500_000
 """From this seed on, S workers are degraded until the job has finished, and every request has a delayed duplicate."""
+FIRST_SITE_SEED = 600_000
+"""From this seed on, S > T, and a site of T workers per group fails while S - T others are paused."""
+SITE_GROUP = GroupParameters(12, 2, 3, 2)
 COORDINATOR_FAULT_KINDS = ("kill_coordinator", "pause_coordinator", "isolate_coordinator")
 ROLE_EVENT_COUNTS = {
     "validate/pivot owner": 30,
@@ -288,11 +292,32 @@ def _draw_degradation_scenario(seed):
     return replace(scenario, cluster=cluster, faults=tuple(faults))
 
 
+def _draw_site_scenario(seed):
+    """The site fails until the end, or returns. A bit is flipped in a third of the schedules, and a third has masks."""
+    random, group = Random(f"sites {seed}"), SITE_GROUP
+    scenario = _draw_job(seed, {group: 1}, "permanent")
+    site_count, indexes = group.size // group.privacy_threshold, range(len(scenario.cluster.worker_addresses))
+    hosts = [SiteHost(f"worker-{index}") for index in indexes]
+    sites = tuple(Site(name=f"site-{index}", hosts=tuple(hosts[index::site_count])) for index in range(site_count))
+    kind, phase = SITE_FAULT_KINDS[seed % len(SITE_FAULT_KINDS)], random.choice(["create", "seal", "protocol"])
+    seconds = random.choice([math.inf, math.inf, random.uniform(5, 90)])
+    faults = [replace(_draw_fault(random, kind, phase), duration_seconds=seconds)]
+    if seed % 3 == 1:
+        faults.append(_draw_fault(random, random.choice(TRANSIENT_CORRUPTION_KINDS), "protocol"))
+    uploads = tuple(replace(each, defect=None) for each in scenario.uploads if each.withdrawal_seconds is None)
+    if seed % 3 == 2:
+        row_count = sum(len(upload.rows) for upload in uploads)
+        scenario = replace(scenario, expected_row_count=row_count, seal_seconds=scenario.seal_seconds + 15)
+    return replace(scenario, cluster=structs.replace(scenario.cluster, sites=sites), uploads=uploads, faults=(*faults,))
+
+
 def _create_addresses(role, count):
     return tuple(f"{role}-{index}:1" for index in range(count))
 
 
 def draw_scenario(seed):
+    if seed >= FIRST_SITE_SEED:
+        return _draw_site_scenario(seed)
     if seed >= FIRST_DEGRADATION_SEED:
         return _draw_degradation_scenario(seed)
     if seed >= FIRST_ROLE_SEED:

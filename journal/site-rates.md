@@ -1,0 +1,66 @@
+# The rate behind full uplinks
+
+## Problem
+
+With ten sites on 10 Gbit/s uplinks, a worker gets about 43 MB/s. The scheduler of slices had been tuned on links five times as fast, and knew nothing of sites.
+The targets over the rate without faults were 0.9 with 5% paused, 0.75 with S paused, 0.8 with a site down and 5% paused, and 0.85 with a site at a tenth of its uplink.
+
+## Method
+
+| Tool | Covers | Omits |
+|---|---|---|
+| `experiments/slice_model.py --sites 10` | The production agreement and step sizes for 150 workers, with one group's half of each uplink. Its figures are **predictions**. | TCP, the prologue's traffic, the update, the attempts' timeouts |
+| `python -m tests.sites` | Real processes, TCP and verified results, for 20 workers | The concurrency of a real site: 6 runs share an uplink, instead of 90 |
+
+```sh
+python experiments/slice_model.py --sites 10 --fault-threshold 23 --round-trip-ms 30 --million-rows 300 --link-factor 4 --cpu-factor 0.3 --earlier-passes 0
+```
+
+## Where the uplinks went
+
+I expected idle links. In the model they were full in every case, but a fifth of the bytes was useless, **also without any fault**.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The timeouts of runs were fixed at 1.5, 4 and 6 s, while a healthy step queued for 2 to 10 s. | 1,503 runs for 1,237 slices without a fault, and 20.3 kB per row instead of 16.6 | The timeouts grow with the duration of healthy steps. |
+| After a paused leader resumed, both runs of its slice continued to the end. | 1,613 runs and 19.7 kB with 8 paused for 30 s | A busy group cancels the run that is behind. |
+| Workers that were down took the T seeds, because they had been silent the longest. | Every running follower got full shares: 135 per step instead of 120 | The arbiter names the workers that have left, and they get nothing. |
+| Positions are contiguous by site, and leaders were taken in their order. | 0.94 of the uplinks without a fault, and dips to 0.92 in the middle of a pass | A leader's rank includes its site's runs per member. That alone: 411 to 400 s for 150 million rows. |
+
+**The duration of a healthy step** is the latest step of the (S + 1)-th slowest leader, because at most S are faulty, or else the mean step of a finished run.
+My first version also counted the age of the current step, while any run advanced. It still repeated 120 of 825 runs: in the gaps between steps nothing advanced, and the timeouts fell back.
+
+**Skipping** could have included every silent worker. But a follower that misses one frame is lost to the run, so under rotating pauses each rotation would remove more of them, until no quorum remained.
+So only workers that cannot rejoin the attempt are skipped. The paused ones beyond T get shares, which cost memory in the leaders' queues: at most (S - T) / n of an attempt's dealings.
+A worker that has never connected to the coordinator may still join, so it counts as paused.
+
+**A cancelled run** has used its pads. A slice therefore cancels only one, and none if no leader is left for another.
+
+**A slow site** needed no rule of its own. Its followers are late, so they get the seeds, and both their lateness and their runs' speed keep them from leading. The inventory's uplinks only set the speeds
+before the first run. They are no limit, because a cluster whose cores are the limit would then lose the leaders of its smaller sites.
+
+## Predictions for 150 workers
+
+One pass over 300 million rows with value masks and S = 23, in s. Each figure is one seed. Pauses rotate every 5 s.
+
+| Fault | Before | After | Rate after, over no fault | Uplinks used, after |
+|---|--:|--:|--:|--:|
+| None | 954 | 775 | | 0.99 |
+| 5% paused: 8 before, and 15 of 300 after | 866 | 768 | 1.01 | 0.98 |
+| 23 paused | 956 | 801 | 0.97 | 0.90 |
+| A site at a tenth | 929 | 821 | 0.94 | 0.98 |
+
+Pauses can make a pass shorter, because a paused worker sends no surplus reply.
+
+## The default fault threshold
+
+S = 23 covers a site and 8 pauses. If 15 of the other 270 workers pause at random, a given group stalls in 30% of the periods. S = 30 never stalls.
+But both groups cannot stall at once, and the other one then gets the whole uplink. So a stall costs little while the uplinks are the limit, and the workers can run at twice their usual rate.
+
+| Pass of one group, predicted, in s | S = 23 | S = 30 |
+|---|--:|--:|
+| 15 of 300 paused | 768 | 843 |
+| A site down and 15 of 270 paused | 643 | 821 |
+| The same with pauses of 30 s | 929 | |
+
+The 643 s are a draw in which the other group stalled more often. S = 30 costs every night 10%, and above 26 a group of 150 also loses the rotation code. **23 stays.**
