@@ -25,6 +25,7 @@ def test_withdrawal_without_a_content_digest_is_recognized_by_its_fingerprint():
 def test_recovery_of_a_success_without_an_end_time_does_not_keep_the_job_current():
     with start_recovery_cluster() as cluster:
         cluster.finish_job(job_id := cluster.create_job(name="nightly"), "a")
+        cluster.run_until(lambda: cluster.count_copies(format_commit_name(job_id, 1)) == len(cluster.disks))
         with cluster.stop_machines(cluster.workers):
             for disk in cluster.disks:
                 commit = decode_record(disk.objects[name := format_commit_name(job_id, 1)], Commit)
