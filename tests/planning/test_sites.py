@@ -1,12 +1,15 @@
 """`plan --inventory`."""
 
 import json
+import math
 
 import pytest
 from typer.testing import CliRunner
 
 from coded_kmeans.cli.main import app
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.planning.timing import Pauses
 from tests.support.inventories import create_inventory, write_inventory
 
 JOB_OPTIONS = "--rows", 10**8, "--features", 2, "--clusters", 2, "--privacy-threshold", 2, "--window-hours", 0.5
@@ -50,8 +53,16 @@ def test_required_uplink_meets_the_window_exactly(tmp_path):
     inventory["sites"][9]["uplink_megabits_per_second"] = required_rate / 10
     slow_prediction, [warning] = predict_inventory(tmp_path, inventory)
     assert "site 'site-9' needs an uplink of" in warning
-    assert slow_prediction["job_seconds"] > 5 * prediction["job_seconds"]
+    assert 1 < slow_prediction["job_seconds"] / prediction["job_seconds"] < 1 / 0.85
     assert slow_prediction["sites"][9]["outage_job_seconds"] == pytest.approx(1800)
+    assert (
+        predict_inventory(tmp_path, inventory, "--fault-threshold", 2)[0]["job_seconds"] > 4 * prediction["job_seconds"]
+    )
+
+    for site in inventory["sites"]:
+        site["uplink_megabits_per_second"] = first_site["masked_required_megabits_per_second"]
+    assert first_site["masked_required_megabits_per_second"] < required_rate
+    assert predict_inventory(tmp_path, inventory)[0]["sites"][0]["masked_outage_job_seconds"] == pytest.approx(1800)
 
 
 def test_round_trips_lengthen_each_hop_by_the_one_way_delay(tmp_path):
@@ -79,3 +90,17 @@ def test_options_that_would_be_ignored_are_refused(tmp_path):
         predict_inventory(tmp_path, create_inventory(10, 2), "--workers", 24)
     with pytest.raises(InvalidInputError, match="needs --inventory"):
         run_plan(*JOB_OPTIONS)
+
+
+def test_stalled_group_leaves_the_uplink_to_the_other():
+    group = GroupParameters(150, 15, 23, 2)
+    assert Pauses(group, 2, 15, (15, 15)).predict_uplink_factor(math.inf) == 1
+    assert Pauses(group, 1, 9, (15,)).predict_uplink_factor(math.inf) == math.inf
+    stall_probability = math.comb(135, 9) ** 2 / math.comb(270, 18)
+    assert Pauses(group, 2, 18, (15, 15)).predict_uplink_factor(math.inf) == pytest.approx(1 / (1 - stall_probability))
+
+
+@pytest.mark.parametrize(("paused_count", "run_count", "utilization"), [(0, 45, 0.987), (23, 45, 0.903)])
+def test_uplink_utilization_matches_the_queueing_model(paused_count, run_count, utilization):
+    factor = Pauses(GroupParameters(150, 15, 23, 2), 1, paused_count).predict_uplink_factor(run_count)
+    assert 1 / factor == pytest.approx(utilization, abs=0.02)

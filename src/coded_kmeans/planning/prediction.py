@@ -108,8 +108,8 @@ class JobAttempts:
 
     def predict_seconds(self, machine: Machine, pauses: Pauses) -> _Totals:
         """An update has too few bytes to leave a paused worker behind."""
-        update_seconds, factor = sum(map(machine.predict_lockstep_seconds, self.update)), pauses.predict_factor()
-        return self.add_attempts(lambda attempts: factor * machine.predict_seconds(attempts), update_seconds)
+        update_seconds = sum(map(machine.predict_lockstep_seconds, self.update))
+        return self.add_attempts(lambda attempts: machine.predict_seconds(attempts, pauses), update_seconds)
 
     def count_traffic(self, cluster: ClusterConfig) -> _Totals:
         """Return the bytes that all workers send. Only one group runs the update."""
@@ -158,7 +158,7 @@ def _predict_upload_seconds(workload: Workload, machine: Machine) -> tuple[float
     All holders upload at once. The limit is the largest one's link and then its validation, or the workers' links.
     """
     cluster, largest_count = workload.cluster, max(workload.holder_block_counts)
-    block_seconds = workload.layout.get_format("rows").byte_count / machine.bytes_per_second
+    block_seconds = workload.layout.get_format("rows").byte_count / machine.maximum_bytes_per_second
     holder_seconds, worker_seconds = (
         largest_count * cluster.group_size * block_seconds,
         workload.block_count * block_seconds,

@@ -5,6 +5,8 @@ for a part of both ends, during the local work before the first slice and after 
 """
 
 import math
+import statistics
+from collections import Counter
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
 from typing import Literal, TypeAlias
@@ -22,6 +24,11 @@ IDLE_CPU_FRACTION = 0.45
 """The local work at both ends together, relative to a worker's CPU time for one attempt."""
 PAUSE_SLOWDOWN = 1.0
 """The relative extra time while S members of a group are paused. It is proportional to the square of their number."""
+RUNS_PER_WORKER = 2.4
+"""The runs that each worker leads in the middle of a pass, on average."""
+UPLINK_IDLE_RUN_COUNT, UPLINK_PAUSE_RUN_COUNT = 1.0, 3.0
+"""An uplink that `r` runs share is busy for `r / (r + c)` of the time. `c` is the first value, plus the second while S
+members are absent (journal/site-rates.md)."""
 PAUSED_PERCENT = 5
 """Of the workers, unless a prediction is given another number."""
 TCP_PAYLOAD_BYTES_PER_MEGABIT = 117_500
@@ -62,12 +69,21 @@ class Machine:
     """Further time of that thread."""
     lane_count: int = 0
     """The engines, each with an event loop."""
+    uplink_bytes_per_second: float = math.inf
+    """What it sends while its site's uplink is full."""
+    site_worker_count: int = 1
+    """The workers that share that uplink."""
+
+    @property
+    def maximum_bytes_per_second(self) -> float:
+        return min(self.bytes_per_second, self.uplink_bytes_per_second)
 
     def replace_link(self) -> "Machine":
         """Return this machine on a 10 Gbit/s link."""
         return replace(
             self,
             bytes_per_second=TEN_GIGABIT_BYTES_PER_SECOND,
+            uplink_bytes_per_second=math.inf,
             network_core_seconds_per_byte=min(self.network_core_seconds_per_byte, TEN_GIGABIT_CORE_SECONDS_PER_BYTE),
         )
 
@@ -100,20 +116,26 @@ class Machine:
     def find_bottleneck(self, attempts: Attempts) -> Resource:
         """Return the resource that limits the slices of `attempts`."""
         limits = self._predict_limits(attempts)
+        limits["link"] = count_bytes(attempts) / self.maximum_bytes_per_second
         return max(limits, key=limits.__getitem__)
 
-    def predict_seconds(self, attempts: Attempts) -> float:
-        """Return the time for `attempts`, which run as slices, without pauses."""
+    def predict_seconds(self, attempts: Attempts, pauses: "Pauses | None" = None) -> float:
+        """Return the time for `attempts`, which run as slices. Other workers use a paused one's part of an uplink."""
         idle_seconds = max(
             cost.hop_count * self.hop_seconds + IDLE_CPU_FRACTION * self.predict_worker_core_seconds(cost)
             for cost in attempts
         )
-        power_sum = sum(seconds**OVERLAP_EXPONENT for seconds in self._predict_limits(attempts).values())
-        return math.pow(power_sum, 1 / OVERLAP_EXPONENT) + idle_seconds
+        factor, run_count = pauses.predict_factor() if pauses else 1.0, RUNS_PER_WORKER * self.site_worker_count
+        limits = [factor * seconds for seconds in self._predict_limits(attempts).values()]
+        if math.isfinite(self.uplink_bytes_per_second):
+            uplink_factor = pauses.predict_uplink_factor(run_count) if pauses else 1 + UPLINK_IDLE_RUN_COUNT / run_count
+            limits.append(uplink_factor * count_bytes(attempts) / self.uplink_bytes_per_second)
+        power_sum = sum(seconds**OVERLAP_EXPONENT for seconds in limits)
+        return math.pow(power_sum, 1 / OVERLAP_EXPONENT) + factor * idle_seconds
 
     def predict_lockstep_seconds(self, cost: Cost) -> float:
         """Return the time for one attempt without slices, whose hops, traffic and local work do not overlap."""
-        byte_seconds = 1 / self.bytes_per_second + self.worker_core_seconds_per_byte
+        byte_seconds = 1 / self.maximum_bytes_per_second + self.worker_core_seconds_per_byte
         return cost.hop_count * self.hop_seconds + cost.sent_bytes * byte_seconds
 
 
@@ -150,3 +172,31 @@ class Pauses:
             for down_count in self.down_counts or (0,)
         ]
         return len(rates) / sum(rates) if all(rates) else math.inf
+
+    def _compute_common_stall_probability(self) -> float:
+        """Return the probability that every group has more than S absent members."""
+        down_counts = self.down_counts or (0,) * self.group_count
+        running_count = self.group.size * self.group_count - sum(down_counts)
+        paused_count, set_counts = min(self.paused_count, running_count), Counter({0: 1})
+        for down_count in down_counts:
+            previous_counts, set_counts = set_counts, Counter()
+            for total, set_count in previous_counts.items():
+                for count in range(max(self.group.fault_threshold + 1 - down_count, 0), paused_count - total + 1):
+                    set_counts[total + count] += set_count * math.comb(self.group.size - down_count, count)
+        return set_counts[paused_count] / math.comb(running_count, paused_count)
+
+    def predict_uplink_factor(self, run_count: float) -> float:
+        """Return the time of slices over that of their bytes on an uplink that `run_count` runs share.
+
+        A stalled group leaves the uplink to the others. A site that is down removes about as many bytes as capacity.
+        """
+        absence = statistics.fmean(
+            sum(
+                probability * min(count / max(self.group.fault_threshold, 1), 1) ** 2
+                for count, probability in self._iterate_counts(down_count)
+            )
+            for down_count in self.down_counts or (0,)
+        )
+        factor = 1 + (UPLINK_IDLE_RUN_COUNT + UPLINK_PAUSE_RUN_COUNT * absence) / run_count
+        stall_probability = self._compute_common_stall_probability()
+        return factor / (1 - stall_probability) if stall_probability < 1 else math.inf

@@ -109,7 +109,7 @@ def plan_job(
     from coded_kmeans.coding.group import choose_groups
     from coded_kmeans.lloyd.limits import MAX_FEATURE_COUNT
     from coded_kmeans.lloyd.parameters import JobParameters
-    from coded_kmeans.planning.prediction import predict_job
+    from coded_kmeans.planning.prediction import create_pauses, predict_job
     from coded_kmeans.planning.sites import find_uplink_rate, limit_machine, predict_sites
     from coded_kmeans.planning.workload import Workload
 
@@ -164,7 +164,8 @@ def plan_job(
     workload = Workload(
         cluster, parameters, data.holder_row_counts, machine.lane_count, find_uplink_rate(loads, group.size)
     )
-    limited_machine = limit_machine(machine, loads, group.size)
+    slack = group.fault_threshold - math.ceil(create_pauses(cluster, paused_count).paused_count / group_count)
+    limited_machine = limit_machine(machine, loads, group.size, slack)
     prediction = dataclasses.asdict(predict_job(workload, limited_machine, paused_count, operator_count))
     sites = predict_sites(workload, machine, loads, paused_count, 3600 * window_hours) if loads else []
     if sites:
@@ -192,18 +193,22 @@ def _print_sites(sites: Sequence["SitePrediction"]) -> None:
             site.name,
             site.workers_per_group,
             _format_with_unit("_bytes", site.uplink_bytes) or site.uplink_bytes,
-            "stops"
-            if site.outage_job_seconds is None
-            else _format_with_unit("_seconds", site.outage_job_seconds) or site.outage_job_seconds,
+            _format_outage(site.outage_job_seconds),
+            _format_outage(site.masked_outage_job_seconds),
             site.uplink_megabits_per_second,
             site.required_megabits_per_second,
             site.outage_required_megabits_per_second,
+            site.masked_required_megabits_per_second,
         )
         for site in sites
     ]
     print()
-    header = "SITE", "WORKERS PER GROUP", "SENT", "JOB WITHOUT IT", "UPLINK Mbit/s", "REQUIRED", "WITH A SITE DOWN"
-    print_table([header, *rows])
+    header = "SITE", "WORKERS PER GROUP", "SENT", "JOB WITHOUT IT", "WITH MASKS", "UPLINK Mbit/s", "REQUIRED"
+    print_table([(*header, "WITH A SITE DOWN", "AND MASKS"), *rows])
+
+
+def _format_outage(seconds: float | None) -> str | float:
+    return "stops" if seconds is None else _format_with_unit("_seconds", seconds) or seconds
 
 
 def _describe_window_misses(sites: Sequence["SitePrediction"], window_hours: float) -> list[str]:
@@ -219,6 +224,7 @@ def _describe_window_misses(sites: Sequence["SitePrediction"], window_hours: flo
         if (site.uplink_megabits_per_second or math.inf) < required_rate:
             misses.append(
                 f"site {site.name!r} needs an uplink of {format_value(required_rate)} Mbit/s for {goal}, "
+                f"or {format_value(site.masked_required_megabits_per_second)} with stored masks, "
                 f"and has {format_value(site.uplink_megabits_per_second)}"
             )
     return misses
