@@ -22,13 +22,13 @@ I expected idle links. In the model they were full in every case, but a fifth of
 
 | Cause | Evidence | Change |
 |---|---|---|
-| The timeouts of runs were fixed at 1.5, 4 and 6 s, while a healthy step queued for 2 to 10 s. | 1,503 runs for 1,237 slices without a fault, and 20.3 kB per row instead of 16.6 | The timeouts grow with the duration of healthy steps. |
+| The timeouts of runs were fixed at 1.5, 4 and 6 s, while the slower healthy steps queued for 2 s or more. | 1,503 runs for 1,237 slices without a fault, and 20.3 kB per row instead of 16.6 | The timeouts grow with the duration of healthy steps. |
 | After a paused leader resumed, both runs of its slice continued to the end. | 1,613 runs and 19.7 kB with 8 paused for 30 s | A busy group cancels the run that is behind. |
 | Workers that were down took the T seeds, because they had been silent the longest. | Every running follower got full shares: 135 per step instead of 120 | The arbiter names the workers that have left, and they get nothing. |
 | Positions are contiguous by site, and leaders were taken in their order. | 0.94 of the uplinks without a fault, and dips to 0.92 in the middle of a pass | A leader's rank includes its site's runs per member. That alone: 411 to 400 s for 150 million rows. |
 
 **The duration of a healthy step** is the latest step of the (S + 1)-th slowest leader, because at most S are faulty, or else the mean step of a finished run.
-My first version also counted the age of the current step, while any run advanced. It still repeated 120 of 825 runs: in the gaps between steps nothing advanced, and the timeouts fell back.
+My first version also counted the age of the current step, while any run advanced. It still repeated 120 of 825 runs. In a unit test, nothing advanced in the gaps between steps, and the timeouts fell back.
 
 **Skipping** could have included every silent worker. But a follower that misses one frame is lost to the run, so under rotating pauses each rotation would remove more of them, until no quorum remained.
 So only workers that cannot rejoin the attempt are skipped. The paused ones beyond T get shares, which cost memory in the leaders' queues: at most (S - T) / n of an attempt's dealings.
@@ -64,3 +64,17 @@ But both groups cannot stall at once, and the other one then gets the whole upli
 | The same with pauses of 30 s | 929 | |
 
 The 643 s are a draw in which the other group stalled more often. S = 30 costs every night 10%, and above 26 a group of 150 also loses the rotation code. **23 stays.**
+
+## Plan
+
+`plan` treated an uplink like each worker's own link, so S absent workers doubled the time, and the slowest site set every worker's rate. It predicted 11 h with a site down, where 4.7 h without.
+The uplink is now a resource of its own. It behaves like one queue of a closed network: `r` runs keep it busy for `r / (r + c)` of the time.
+
+| Runs per site | Source | Busy during the passes, without faults | With c = 1 | With S paused | With c = 4 |
+|--:|---|--:|--:|--:|--:|
+| 2.4 | 20 workers | 0.66 | 0.71 | | |
+| 4.8 | 20 workers, `--slice-factor 4` | 0.82 | 0.83 | 0.49 | 0.55 |
+| 45 | The model | 0.99 | 0.98 | 0.90 | 0.92 |
+
+Both values of c are fits to these few points. The workers' own limits keep the earlier factor for pauses, which still charges a worker that is down like a paused one.
+For the main job on 8-core workers with 12,288 MiB and 10 Gbit/s uplinks, `plan` **predicts** 3.5 h with stored masks and 5% paused, and 3.7 h with a site down as well. Without masks it is 10.2 and 10.7 h.
