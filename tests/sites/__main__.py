@@ -34,11 +34,12 @@ FAULTS = {
     "site-down-paused": ("site-down", "paused"),
     "site-killed": ("site-killed",),
     "site-killed-paused": ("site-killed", "paused"),
+    "site-wiped": ("site-wiped",),
     "slow-site": ("slow-site",),
     "slow-site-paused": ("slow-site", "paused"),
     "pair-partition": ("pair-partition",),
 }
-SITE_FAULTS = {"site-down", "site-killed", "slow-site"}
+SITE_FAULTS = {"site-down", "site-killed", "site-wiped", "slow-site"}
 SLOW_SITE_FACTOR = 0.1
 SETUP_MEGABITS_PER_SECOND = 10_000
 BYTES_PER_MEGABIT = 125_000
@@ -86,6 +87,10 @@ def start_fault(cluster, parts, arguments, cleanup):
     if "site-killed" in parts:
         cluster.kill_workers((last_index, 1))
         cleanup.callback(cluster.start_hosts, [(last_index, 1)])
+    if "site-wiped" in parts:
+        cluster.kill_workers((last_index, 1))
+        cluster.wipe_workers((last_index, 1))
+        cluster.start_hosts([(last_index, 1)])
     if "pair-partition" in parts:
         network.partition_sites([last_index - 1], [last_index])
     if "slow-site" in parts:

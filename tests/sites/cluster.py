@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import subprocess
 import sys
 import threading
@@ -63,6 +64,12 @@ class SiteCluster:
     def kill_workers(self, host):
         """Their connections close at once. `start_hosts` restarts them."""
         signal_process_trees(psutil.Process.kill, self._list_workers(host))
+
+    def wipe_workers(self, host):
+        """Empty the data directories of the stopped workers."""
+        for directory in list(self.get_bundle(host).glob("workers/*/data")):
+            shutil.rmtree(directory)
+            directory.mkdir(mode=0o700)
 
     def _list_workers(self, host):
         return [psutil.Process(each.pid) for each in LocalCluster(self.get_bundle(host)).get_processes()["workers"]]

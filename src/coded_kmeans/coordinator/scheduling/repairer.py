@@ -25,6 +25,7 @@ from coded_kmeans.coordinator.scheduling.attempt import MISSED_HEARTBEAT_SECONDS
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
 from coded_kmeans.coordinator.scheduling.broken_links import BrokenLinks
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
+from coded_kmeans.coordinator.scheduling.repair_pacing import RepairPacer
 from coded_kmeans.coordinator.scheduling.repair_runner import Repair, RepairRunner
 from coded_kmeans.coordinator.scheduling.retry_policy import FULL_SWEEP_COUNT, GiveUp, RetryPolicy, Slack
 from coded_kmeans.coordinator.state.catalog import TaskKey
@@ -43,8 +44,6 @@ STAGED_SCAN_SECONDS = 0.25
 BACKGROUND_SCAN_SECONDS = 1.0
 BACKGROUND_DELAY_SECONDS = 2.0
 """A missing copy is often still in flight, from an upload or from a slow member of an attempt."""
-BACKGROUND_BYTES_PER_SECOND = 16 * 2**20
-"""Of repaired shares. Each worker sends about 1.5 times as much."""
 MAXIMUM_REPAIR_BYTES = 32 * 2**20
 MAXIMUM_REPAIR_OBJECTS = 256
 FAILED_TARGET_DELAY_SECONDS = 5.0
@@ -58,8 +57,8 @@ GIVE_UP_DELAY_SECONDS = 60.0
 logger = logging.getLogger(__name__)
 
 
-def _count_bytes(element_count: int, is_binary: bool) -> int:
-    return element_count * (1 if is_binary else 8)
+def _count_bytes(task: RepairTask) -> int:
+    return sum(task.element_counts.values()) * (1 if task.is_binary else 8)
 
 
 def _has_checksum(name: str, group: GroupParameters) -> bool:
@@ -72,6 +71,7 @@ class GroupRepairer:
     ) -> None:
         self._context, self._group_index, self._fence, self._faults = context, group_index, fence, faults
         self._links, self._loop = links, asyncio.get_running_loop()
+        self._pacer = RepairPacer(context, group_index)
         self._needed: Counter[str] = Counter()
         self._blocking: Counter[str] = Counter()
         self._first_attempts: set[Attempt] = set()
@@ -84,7 +84,7 @@ class GroupRepairer:
 
     @contextmanager
     def prioritize(self, names: Iterable[str], is_blocking: bool) -> Iterator[None]:
-        """Repair `names` without the rate cap, and without delay if a task lacks its quorum."""
+        """Repair `names` before other objects, and without any delay or rate limit if a task lacks its quorum."""
         counter, counts = self._blocking if is_blocking else self._needed, Counter(names)
         counter += counts
         try:
@@ -143,11 +143,16 @@ class GroupRepairer:
         missing_since.clear()
         missing_since.update(missing)
         eligible &= ~runner.get_busy_workers()
-        due = [
-            name
-            for name, since in missing.items()
-            if eligible & ~locations[name] and (name in self._blocking or now - since >= delay)
-        ]
+        is_paced = not staged_objects and self._pacer.get_delay_seconds(is_background) > 0
+
+        def is_due(name: str) -> bool:
+            targets, has_quorum = eligible & ~locations[name], locations[name].bit_count() >= group.quorum
+            if name in self._blocking:
+                return bool(targets)
+            deferred_workers = self._pacer.deferred_workers if has_quorum and not staged_objects else 0
+            return bool(targets & ~deferred_workers) and not is_paced and now - missing[name] >= delay
+
+        due = list(filter(is_due, missing))
         due.sort(
             key=lambda name: (self._failure_times.get(name, 0), name not in self._blocking, locations[name].bit_count())
         )
@@ -156,6 +161,8 @@ class GroupRepairer:
         senders, byte_count = responsive, 0
         byte_limit = min(MAXIMUM_REPAIR_BYTES, context.cluster.worker_memory_budget_bytes // 32)
         byte_limit >>= len(runner.repairs)  # Concurrent repairs share the workers' memory.
+        if due and not staged_objects and due[0] not in self._blocking:
+            byte_limit = int(min(byte_limit, self._pacer.get_byte_limit()))
         for name in due:
             if not (live_object := staged_objects.get(name) or self._get_live_object(name)):
                 continue
@@ -342,6 +349,8 @@ class GroupRepairer:
                 with self.prioritize(self._iterate_uncommittable_objects(), is_blocking=True):
                     names = [*self._blocking, *self._needed]
                     task = self._choose_task(runner, names, missing_since, NEEDED_DELAY_SECONDS)
+                    if task and self._blocking.keys().isdisjoint(task.element_counts):
+                        self._pacer.record_repair(_count_bytes(task))
                 if task:
                     await self._start_task(runner, task)
                     continue
@@ -394,22 +403,22 @@ class GroupRepairer:
         async with asyncio.TaskGroup() as tasks:
             runner = RepairRunner(tasks)
             while True:
-                names = (
-                    name
-                    for objects in incomplete_objects.scan_jobs().values()
-                    for name, live_object in objects.items()
+                objects = {
+                    name: live_object
+                    for job_objects in incomplete_objects.scan_jobs().values()
+                    for name, live_object in job_objects.items()
                     if live_object.group_index == self._group_index
-                    and name not in self._blocking
-                    and name not in self._needed
-                )
+                }
+                self._pacer.update_deferred_workers(objects)
+                names = (name for name in objects if name not in self._blocking and name not in self._needed)
                 if task := self._choose_task(
                     runner, names, missing_since, BACKGROUND_DELAY_SECONDS, is_background=True
                 ):
-                    byte_count = _count_bytes(sum(task.element_counts.values()), task.is_binary)
-                    next_time = self._loop.time() + byte_count / BACKGROUND_BYTES_PER_SECOND
+                    self._pacer.record_repair(_count_bytes(task))
                     await self._start_task(runner, task)
-                    await asyncio.sleep(max(next_time - self._loop.time(), NEEDED_SCAN_SECONDS))
+                    await asyncio.sleep(NEEDED_SCAN_SECONDS)
                     continue
                 if not missing_since:
                     runner.policies.clear()
-                await runner.changed.wait(BACKGROUND_SCAN_SECONDS)
+                delay_seconds = self._pacer.get_delay_seconds(is_background=True) or BACKGROUND_SCAN_SECONDS
+                await runner.changed.wait(min(delay_seconds, BACKGROUND_SCAN_SECONDS))
