@@ -85,6 +85,11 @@ Four workers, two coordinators and three etcd members on 4 cores of a machine wi
 | A job with two uploads after the loss of the store | 8.0 s | 5.5 s |
 | A whole listing after that loss, including the job | 33 s | Stopped after 220 s. Writing the entries to etcd had taken 91 s by itself. |
 
+The last case was repeated with all nine processes on two cores, one run each. It is bound by CPU, mostly etcd's. Each transaction of 100 entries made both coordinators
+refresh their views, with 23 reads in all on one member, and 305,000 entries were restored after about 200 s. With a segment's transactions concurrent, and views that
+are read in one request, the listing of all 450,000 took 251 s and 363 CPU seconds. The next one took 53 s. The two changes were not measured apart.
+Serving pages from the workers' segments was not built: it adds a second read path for a rare event, and a listing of one job waits only for its own range.
+
 At 300 workers, ten years are a predicted 95,000 names in a coordinator's inventories, and 22 minutes for the first copies.
 
 ## What failed

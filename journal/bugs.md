@@ -215,6 +215,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
+| fixed | [A worker that was added at the upgrade received the rows in plaintext](bugs/added-worker-receives-rows.md) |
 | partly fixed | [The offsets of many jobs with one seed point cancel in their mean](bugs/offsets-cancel-over-many-jobs.md) |
 | given up | [A record that occurs 10 times is released as a center](bugs/repeated-row-released-as-center.md) |
 | given up | [Two jobs over nearly the same rows reveal the rows in which they differ](bugs/two-jobs-reveal-differing-rows.md) |
