@@ -27,6 +27,7 @@ from coded_kmeans.coordinator.scheduling.admission import admits_batch
 from coded_kmeans.coordinator.scheduling.attempt import MISSED_HEARTBEAT_SECONDS, Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
 from coded_kmeans.coordinator.scheduling.group_memory import GroupMemory
+from coded_kmeans.coordinator.scheduling.idle_work import list_jobs_before_cutoff
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.waiting import POLL_SECONDS
@@ -138,12 +139,8 @@ class MaskPool:
                 return
 
     def list_open_jobs(self) -> list[JobProgress]:
-        """Return the jobs to prepare masks for: none while any job runs that is not paused."""
-        jobs = self._context.view.jobs.values()
-        paused_ids = {job_id for record in self._context.view.coordinators.values() for job_id in record.stalls}
-        if any(each.job.state == "running" and each.job.job_id not in paused_ids for each in jobs):
-            return []
-        return [each for each in jobs if each.job.accepts_uploads and each.job.parameters.expected_row_count]
+        """Return the jobs to prepare masks for."""
+        return [each for each in list_jobs_before_cutoff(self._context) if each.job.parameters.expected_row_count]
 
     def _list_pending_names(self, job_id: str) -> set[str]:
         return {name for each in self._preparations if each.attempt.plan.job_id == job_id for name in each.names}
@@ -272,9 +269,8 @@ class MaskPool:
                 return
             if (are_absent or self._loop.time() > preemption_time) and self._has_tasks():
                 return
-            if sum(counters.values()) != progress or len(registry.get_responsive_workers(list(counters))) < len(
-                counters
-            ):
+            has_silent_member = len(registry.get_responsive_workers(list(counters))) < len(counters)
+            if has_silent_member or sum(counters.values()) != progress:
                 progress, progressed_at = sum(counters.values()), self._loop.time()
             await asyncio.sleep(POLL_SECONDS)
 
