@@ -19,6 +19,7 @@ MACHINES = {
     "The defaults": {},
     "10 Gbit/s": NO_TUNNEL,
     "10 Gbit/s, 8 cores": NO_TUNNEL | {"worker-cores": 8},
+    "10 Gbit/s, 8 cores, 32 GiB": NO_TUNNEL | {"worker-cores": 8, "worker-memory": 19660},
     "10 Gbit/s, 2 cores": NO_TUNNEL | {"worker-cores": 2},
     "1 Gbit/s": NO_TUNNEL | {"worker-megabytes-per-second": 117},
 }

@@ -77,7 +77,7 @@ The median is 1.8 times the old one, and the three pairs give 1.9, 1.8 and 1.7. 
 The comparison also includes the other changes since 1244745.
 
 The limit is now CPU time. My guess was that the time per row would stay the same, which would have allowed 2.7 times. It rose by 36%, and at 224 µs, 32 cores allow 143,000.
-Three times would need about 150 µs on all cores. The cause is not profiled. The candidates are virtual cores that share physical ones, first-touch page faults on 1.8 times the memory, and batches of under half the size.
+Three times would need about 150 µs on all cores. [The profile](#where-the-time-goes) is below.
 
 Single runs on another such machine, in this order. The first three waited for the host's CPUs, so only the last three compare well.
 
@@ -92,26 +92,93 @@ Single runs on another such machine, in this order. The first three waited for t
 
 Neither of the last two changes was made: single runs in a group of 8 do not show what a leader's long kernels would do to the followers' steps in a group of 150.
 
-## State
+## Where the time goes
 
-Engines first lacked the routes of their site, so a lane could not connect behind NAT. `tests/worker/test_engine_processes.py` now runs behind one.
+`benchmarks/pass_timeline.py --rows 2000000 --perf FILE` repeated the first run at commit 8f30220, on 32 virtual cores of an AMD EPYC. It gave 117,300 row-passes per second
+and 209 core-µs per row-pass, and 84,200 as the machine's first run. The largest worker had 4,451 of 5,120 MiB. The machine waited for its host's CPUs during a fifth of its CPU time.
 
-Known gaps:
+| Part | Samples |
+|---|--:|
+| The kernel, idle time included | 33% |
+| Field kernels | 20% |
+| The interpreter | 19% |
+| The C library, mostly copies | 12% |
+| The transport and TLS | 10% |
 
-- Test clusters with the default budget on many cores now report engines, and so get smaller batches. Tests that expect `choose_batch_block_limit` without lanes may fail.
-- `plan` still predicts one event loop, and its batch sizes ignore lanes.
-- Heartbeats report only the connections of lane 0. A connection that fails in another lane alone is replaced only after its TCP timeout, and no attempt avoids it.
-- `max_open_file_count` omits the engines. An idle engine frees its heap, but does not exit.
-- Not run: a real out-of-memory kill, a real hung engine, real cgroup limits, the fault histories with engines, the demo's time, 300 local workers, any group above 8 with engines, and any link but loopback.
+No single cost explains the rise of 36%. The first pass took 18.4 s and the second 14.2 s, with about an eighth fewer bytes. First-touch page faults were 10% of a short local run.
+An engine's imports and first circuit take 0.7 s, which is under 3% of the run. Both happen once per process, so neither matters for a night.
+**Three times needs fewer cycles per byte everywhere**: about 26 of the 32 cores are busy, and the update takes 0.5 s.
 
-## Next steps
+With stored masks, the worker process had 5% of the CPU time of `benchmarks/loopback_worker.py masks --engines 3`. That is the reading, checking and encrypting of the masks and rows.
+Passing descriptors would save the encryption and the copies, at most about twice that, but the engine would then need the file format. It was not built.
+One engine with one batch used about one core, so the default stays at one per core.
 
-1. Add engines to one fault history and to `tests.faults.memory`.
-2. Profile the run above. Then limit the batches in flight: all 8 started at once, two per lane, where one per lane and a further one were intended. The seal rounded 5 batches up to 8.
-   Choosing the limit so that a pass has one batch per lane would double their size, and touch less memory.
-3. Make the loopback harness a benchmark of the real worker, with the frames of a group of 150. Decide the engine count, the I/O threads and the kernels' threads there.
-   In that group a batch is one epoch, so more lanes mean smaller frames: take the default budget from the host first, and remove the rounding step of the batch size.
-4. Fewer cycles per byte: pooled frame buffers without a copy, larger hops, the fused follower step, and AES-GCM with VAES. A group of 48 on 32 cores has no engines, and gains only from these.
-5. Profile passes with stored masks. If the copy between the processes matters, pass the descriptors of the unlinked files instead. Let the mask plan know the lane count, so that such jobs get balanced batches too.
-6. Keep the link busy between passes. Early batches now start one per lane; the ends of a pass and the update remain.
-7. Teach `plan` the engine count, by dividing the event loop's limit by it and scaling the batches in flight. Predict a run on separate machines, and then measure it with pauses, including an update's time beside saturated lanes.
+## The memory budget
+
+A batch in a group of 150 has one epoch, so the size of its frames is proportional to its memory, and every lane needs a batch. These are counts of the programs.
+
+| Budget, MiB | Lanes | Million rows per batch | kB per frame | kB per row |
+|--:|--:|--:|--:|--:|
+| 5,120 | 0, rounded to whole epochs as before | 7.9 | 51 | 32.0 |
+| 5,120 | 0 | 11.4 | 92 | 32.7 |
+| 5,120 | 4 | 7.0 | 50 | 32.4 |
+| 5,120 | 6 | 3.1 | 46 | 35.6 |
+| 5,120 | 8 | 2.2 | 26 | 39.5 |
+| 9,830 | 4 | 14.4 | 94 | 32.2 |
+| 19,660 | 8 | 15.8 | 95 | 31.8 |
+
+- **Engines.** One per 768 MiB allowed the fourth row, which would have slowed every cluster that its links limit. It is now one per 1,280 MiB.
+- **The rounding step.** Slices of the rotation code have whole periods, so only multiples of 7.9 million rows fill an epoch. The limit is now the cheaper of the rounded size and the largest that fits.
+  The harness took 4.52 and 3.8 core-seconds per GB with frames of 51 and 95 kB, so a frame costs as much CPU time as 27 kB. It costs a link nothing, so its price is 16 KiB.
+- **The host's memory.** `cluster init` runs on another machine, so it cannot know it. A key of the inventory would be a setting that nobody updates.
+  Each worker therefore reports 60% of its share, and a group uses the lowest report. The budget in `cluster.toml` remains as a floor. It still sizes updates, because the tasks of a job must be a function of its records.
+  A member that is absent at a job's creation is not considered. A batch has at most 26% of the budget, and admission follows a smaller member once it connects.
+- **Stored masks** are counted before the seal, so their batches ignored the lanes: five batches on four lanes take as long as eight. The job's record now has the lane count.
+  Rounding 19 batches up to 24 costs about 2% more bytes, because each has fewer slices for its epoch.
+
+## Idle links within and between passes
+
+`experiments/slice_model.py` now has lanes. **All figures here are its predictions**, one seed each, for 300 million rows, 8 workers paused for 5 s, and links of about 1 GB/s:
+
+```sh
+python experiments/slice_model.py --million-rows 300 --blocks 632 --link-factor 4.6 --cpu-factor 0.6 --prologue-seconds 1.75 \
+    --earlier-passes 0 --lanes 8 --paused 8 --direct --batch-limit 12 --run-memory-fraction 0.4
+```
+
+| Variant | Pass, s | Timeline |
+|---|--:|---|
+| The links alone | 55 | |
+| `--batch-limit 11 --run-memory-fraction 0`: a batch holds all its memory until it ends | 96 | Three waves. Each ends with 10 s of idle links, while all batches wait for a few paused leaders. |
+| The command above, as production admits | 79 | 10 s at the start, 10 s at the end, 4 s in between |
+| `--starting-limit 2` or 4: batches of different lanes also start in turn | 78; 78 | |
+| `--lanes 4` | 80 | |
+
+I had expected that lanes in the same phase would leave the link idle together, and that a stagger across lanes would cure it. The waves came from the model's memory instead.
+Production frees the memory of finished runs, so the next batches start during a wave's end. The stagger was not adopted.
+
+The same rule lets about four early batches deal their pads during the last wave, and four fill the link. So the start is mostly hidden, and the end and the update remain.
+The end is the wait for the last paused leaders, and for runs that their leaders' own links limit. It shrinks with the link's rate and the size of a slice: it was 24 s with 31 million rows per batch at 206 MB/s.
+Nothing else of a pass is independent of the centers, except masks. Preparing some while the link is idle would save a job without them about 0.8 of that time. It is not built.
+
+## Faults and limits
+
+| Subject | Result |
+|---|---|
+| NAT | Engines lacked the routes of their site, so no lane connected. `tests/worker/test_engine_processes.py` now runs behind a route. |
+| A link that fails only in a lane | Heartbeats name it for 60 s after an attempt needed it. It is not part of `connected_peers`: a restarted worker has no engine until it gets a plan, so it would never be ready, and attempts would avoid it for ever. |
+| Killed and stopped engines | `interrupt_engines` is a fault history with real processes. A longer version with stored masks, two engines and killed workers passed once. For its time, the variant with masks is only in the soak test. |
+| The demo | 4.4 to 6.3 s, against 4.8 to 7.0 s for 1244745, in six alternating runs each |
+| 300 local workers | A verified job used 30 GB of the machine, and started no engine. |
+| 150 local workers, 1.5 million rows | The default budget of 520 MiB gives attempts of 25,000 rows. The validations alone took over 220 s on 28 busy cores. |
+
+The last row is only small frames. Those 60 validations send 140 million frames of about 300 bytes, so the 6,500 core-seconds are about 45 µs per frame. A batch would have frames of 2.3 kB, and 83 kB per row.
+
+An idle engine frees its heap, but does not exit. `max_open_file_count` is that of the worker process; the limit applies to each process, and an engine has fewer files.
+
+## Separate machines
+
+**Question.** With engines and 5% of the workers paused, which part of plain TCP's rate do whole iterations reach, and where is the link idle? The target is 0.88.
+One machine cannot answer it: its cores are the limit, and no link. A group of 20 with T = S = 2 and one paused worker is the smallest with the main job's proportions.
+
+**Prediction, before the run.** For 20 million rows on 8 cores with the default budget, and an assumed 400 MB/s and 4 ms per hop, `plan` gives 93 s for a pass without masks, 63 s with them, and 1.2 s for an update.
+That is 0.62 of the link for both. Without pauses it gives 75 and 50 s.
