@@ -70,7 +70,16 @@ Errors over the *remaining* time, on six workers, from the end of the first upda
 | 2 batches, 20 iterations, masks for 28% | 6 s | +45% | 0% to +14% |
 | 1 batch in an engine, 8 iterations | 12 s | +38% | 0% to +14% |
 
-In the last pass the error was at most 7 s. These small last passes are cheaper than their bytes suggest.
+The first batches also start the engines and build the circuits, and no update hides their prologue. With few batches that is a large part of the pass.
+So each result now records the time until its first run, and the first pass is timed from there:
+
+| Job | Pass | During the second pass | Later |
+|---|---|---|---|
+| 2 batches, masks for 28% | 7 s | +17% | -5% to +9% |
+| 1 batch in an engine | 18 s | -8% | -9% to +18% |
+
+The first misses 15%: its masked passes took 0.92 of the time of the others, more than their bytes predict. The last passes of these small jobs are
+shorter than predicted. That is the +18% of the second job, and it was at most 7 s in any run. No job of production size has been measured.
 
 A first version extrapolated a running update without limit. A job that paused in the first update that a restarted coordinator saw was then predicted to need 8 hours for 500 iterations of 0.3 s.
 
