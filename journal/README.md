@@ -84,6 +84,7 @@ Each file records one design decision: the problem, the options with their figur
 
 - [transport.md](transport.md): The first transport, with TLS on memory BIOs
 - [native-transport.md](native-transport.md): Moving large hops to native I/O threads
+- [cycles-per-byte.md](cycles-per-byte.md): A worker's CPU time per byte, the wheel, and hops without a copy
 - [slice-frames.md](slice-frames.md): The cost of moving slices' frames
 - [tls-key-limit.md](tls-key-limit.md): Replacing connections before the AES-GCM key limit
 - [proxy.md](proxy.md): Clients that connect through `HTTPS_PROXY`

@@ -21,8 +21,10 @@ from coded_kmeans.mpc.runtime.session import Session
 from coded_kmeans.mpc.slices.pads import SlotMap
 from coded_kmeans.mpc.slices.program import Dealt, Exchange, Retention, SliceProgram, Transcript
 
-MAXIMUM_HOP_BYTES = 2**25
+MAXIMUM_HOP_BYTES = 2**26
 """Of all replies to a leader in one step. It bounds the leader's memory, and the delay of its link's other frames."""
+MAXIMUM_OPENING_HOP_BYTES = 2**25
+"""Only the largest batches have reshares above this size, but small ones with little memory have such openings."""
 ROUND_TRIP_PRICE_BYTES = 2**15
 """A further step is worthwhile if it shortens each worker's replies by more than this (journal/slices.md)."""
 
@@ -37,9 +39,10 @@ def get_depth_price(unit_count: int) -> float:
     return 2.0 ** ((ROUND_TRIP_PRICE_BYTES // unit_count).bit_length())
 
 
-def _split_hops(program: SliceProgram, item_count: int, item_bytes: int) -> list[slice]:
+def _split_hops(program: SliceProgram, item_count: int, item_bytes: int, is_opening: bool = True) -> list[slice]:
     """Cut `item_count` items into the fewest equal ranges that fit a hop."""
-    hop_count = min(-(-item_count * item_bytes * program.group.size // MAXIMUM_HOP_BYTES), item_count) or 1
+    hop_bytes = min(MAXIMUM_HOP_BYTES, MAXIMUM_OPENING_HOP_BYTES) if is_opening else MAXIMUM_HOP_BYTES
+    hop_count = min(-(-item_count * item_bytes * program.group.size // hop_bytes), item_count) or 1
     boundaries = [index * item_count // hop_count for index in range(hop_count + 1)]
     return list(itertools.starmap(slice, itertools.pairwise(boundaries)))
 
@@ -49,7 +52,8 @@ def _create_slot_map(values: Sharing, function: Callable[[Array], Array]) -> Slo
 
 
 def _plan_reshare(program: SliceProgram, slot_map: SlotMap, size: int) -> tuple[list[slice], list[Exchange]]:
-    group, ranges = program.group, _split_hops(program, size, slot_map.field.dtype.itemsize * len(slot_map.parts))
+    group, item_bytes = program.group, slot_map.field.dtype.itemsize * len(slot_map.parts)
+    ranges = _split_hops(program, size, item_bytes, is_opening=False)
     return ranges, [
         Exchange(
             program.stage,
