@@ -10,6 +10,7 @@ Several copies of this command can run at once, each on its own cores.
 import argparse
 import contextlib
 import json
+import os
 import shutil
 import signal
 import statistics
@@ -67,6 +68,7 @@ def parse_arguments():
     parser.add_argument("--capped-setup", action="store_true", help="also limit the upload and the preparation")
     parser.add_argument("--pause-seconds", type=float, default=5, help="the interval at which other workers pause")
     parser.add_argument("--stored-masks", action="store_true")
+    parser.add_argument("--slice-factor", type=int, default=1, help="multiplies a batch's slices, up to a full epoch")
     parser.add_argument("--rows", type=int, default=40_000)
     parser.add_argument("--features", type=int, default=32)
     parser.add_argument("--clusters", type=int, default=64)
@@ -231,6 +233,10 @@ if __name__ == "__main__":
     parsed_arguments = parse_arguments()
     if reason := find_missing_requirement():
         sys.exit(f"error: {reason}")
+    if parsed_arguments.slice_factor > 1:
+        paths = Path(__file__).absolute().with_name("scaling"), *filter(None, [os.environ.get("PYTHONPATH")])
+        os.environ["PYTHONPATH"] = os.pathsep.join(map(str, paths))
+        os.environ["SITES_SLICE_FACTOR"] = str(parsed_arguments.slice_factor)
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # The cluster's processes are detached.
     with tempfile.TemporaryDirectory() as temporary_directory:
         try:
