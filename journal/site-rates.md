@@ -52,6 +52,26 @@ One pass over 300 million rows with value masks and S = 23, in s. Each figure is
 
 Pauses can make a pass shorter, because a paused worker sends no surplus reply.
 
+## Measured with 20 workers
+
+Ten sites of two workers, T = 2, S = 3, 30 ms, 25 Mbit/s, 700,000 rows of 4 features, 8 clusters, stored masks, two passes and `--slice-factor 4`. Every result was verified.
+Each is one run on four cores of a busy machine, so these are indications. The runs with S paused shared the cores with another run, and used 86 to 93% of them.
+
+| Fault | From the seal, s | Rate over no fault | Target | Uplinks used |
+|---|--:|--:|--:|--:|
+| None | 114 | | | 0.76 |
+| 5% paused | 121 | 0.94 | 0.9 | 0.70, against a target of 0.9 |
+| S paused | 184; 162 | 0.62; 0.70 | 0.75 | 0.45; 0.52 |
+| S paused, always the same | 150 | 0.76 | | 0.52 |
+| A site cut off at the seal, and 5% paused | 140 | 0.81 | 0.8 | 0.62 |
+| A site at a tenth from the seal | 125 | 0.91 | 0.85 | 0.73 |
+
+The uplinks are idle because few runs share each, and a run uses its leader's uplink in one direction at a time. Without `--slice-factor`, a similar job without faults used 0.62.
+The update's 7 s are another 6%, which would be 1.5% at full size. I expected the resumed workers' backlog to explain the loss with S paused, but a fixed set uses the uplinks no better.
+My explanation, not traced: without slack each step waits for the longest queue of all sites, and a site with one paused worker of two fills only half its uplink.
+
+The earlier code had similar ratios, at 50 Mbit/s and without `--slice-factor`: 0.95 with the slow site, and 0.77 with the site down. Steps are short at this size, so these runs do not show the model's gain.
+
 ## The default fault threshold
 
 S = 23 covers a site and 8 pauses. If 15 of the other 270 workers pause at random, a given group stalls in 30% of the periods. S = 30 never stalls.
@@ -73,7 +93,7 @@ The uplink is now a resource of its own. It behaves like one queue of a closed n
 | Runs per site | Source | Busy during the passes, without faults | With c = 1 | With S paused | With c = 4 |
 |--:|---|--:|--:|--:|--:|
 | 2.4 | 20 workers | 0.66 | 0.71 | | |
-| 4.8 | 20 workers, `--slice-factor 4` | 0.82 | 0.83 | 0.49 | 0.55 |
+| 4.8 | 20 workers, `--slice-factor 4` | 0.82 | 0.83 | 0.49; 0.56 | 0.55 |
 | 45 | The model | 0.99 | 0.98 | 0.90 | 0.92 |
 
 Both values of c are fits to these few points. The workers' own limits keep the earlier factor for pauses, which still charges a worker that is down like a paused one.
