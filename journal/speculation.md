@@ -57,5 +57,6 @@ The times, of 61 s and more on three shared cores, varied by more than that. For
 
 `tests/simulation/test_speculation.py` scripts withdrawals, a replacement, a failover, rollbacks, lost totals, parts and two groups, and runs random schedules.
 On real processes with two engines per worker, four nights with pauses, restarts and a withdrawal gave the reference's centers.
+The soak's `interrupt_speculation` kills and pauses processes during these batches. Its first two seeds passed the history checker, with 5 jobs.
 
 One of the first random schedules failed: it expected the state `paused` during a speculative batch. An open job never reports that, so those schedules now start their outage after the seal.

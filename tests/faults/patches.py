@@ -28,7 +28,7 @@ from coded_kmeans.coordinator.maintenance.jobs import JobMaintenance
 from coded_kmeans.coordinator.scheduling import group_memory
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.service import Coordinator
-from coded_kmeans.coordinator.state import lifecycle
+from coded_kmeans.coordinator.state import lifecycle, speculation
 from coded_kmeans.coordinator.state.cluster.clock import ClusterClock
 from coded_kmeans.coordinator.state.uploads import storage_checks
 from coded_kmeans.coordinator.state.uploads.staging import Staging
@@ -182,6 +182,10 @@ def use_engines(set_attribute):
     """Run every sliced attempt in an engine, whatever its size and the worker's resources."""
     set_attribute(worker_main, "choose_engine_count", lambda *_: 1)
     set_attribute(group_memory, "MINIMUM_ENGINE_ATTEMPT_BYTES", 0)
+
+
+def speculate_on_small_uploads(set_attribute):
+    set_attribute(speculation, "MINIMUM_SCORE_COUNT", 1)
 
 
 def replay_frames(set_attribute):
@@ -455,6 +459,7 @@ PATCHES = {
         corrupt_values,
         record_mask_uses,
         use_engines,
+        speculate_on_small_uploads,
         replay_frames,
         use_many_slices,
         stop_in_role,

@@ -424,6 +424,22 @@ def restore_metadata(run):
     run.restart_processes()
 
 
+def interrupt_speculation(run):
+    """Each fault follows a job's first acknowledgement, when its first pass begins. A later job must adopt a batch."""
+
+    def has_speculated(operation):
+        tasks = operation.response["tasks"] if is_successful(operation, "list_tasks") else ()
+        return any(task["kind"] == "speculate" for task in tasks)
+
+    for inject_fault in run.generator.sample(
+        [kill_workers, kill_coordinator, pause_coordinator, kill_all_processes], 3
+    ):
+        run.require_operation("acknowledgement", is_first_acknowledgement)
+        time.sleep(run.generator.uniform(0, 1))
+        inject_fault(run)
+    run.require_operation("job with a speculative batch", has_speculated)
+
+
 def interrupt_early_batches(run):
     """The restored snapshot lacks at least three commits."""
     run.wait_for_commits()
@@ -515,5 +531,11 @@ SOAK_SCENARIOS = SCENARIOS | {
         interrupt_engines, JOBS_WITH_MASKS, ("use_engines", "record_mask_uses"), CHECKED_GROUP_SIZE
     ),
     "interrupt_early_batches": Scenario(interrupt_early_batches, LONG_JOB, ("delay_updates",), CHECKED_GROUP_SIZE),
+    "interrupt_speculation": Scenario(
+        interrupt_speculation,
+        {"cutoff_probability": 1, "cutoff_delay_range_seconds": (12, 20), "iteration_count": 2},
+        ("speculate_on_small_uploads",),
+        CHECKED_GROUP_SIZE,
+    ),
 }
-"""The test suite has the faults of the last three only in the simulation, which is faster."""
+"""The test suite has the faults of the last four only in the simulation, which is faster."""

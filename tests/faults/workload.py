@@ -45,6 +45,7 @@ class WorkloadOptions:
     precision_bits: tuple = (4, 10, 16)
     """Each job uses one of these. 4 bits cause many ties."""
     cutoff_probability: float = 0.3
+    cutoff_delay_range_seconds: tuple = (2, 6)
     first_cutoff_delay_seconds: float | None = None
     """If set, the first job has a cutoff this long after its creation."""
     release_sizes: tuple = (None,)
@@ -205,9 +206,8 @@ class Workload:
         }
         if self._options.preparation_seconds:
             arguments["expected_row_count"] = 2 * len(self._holders) * self._options.row_count
-        cutoff_delay_seconds = (
-            generator.uniform(2, 6) if generator.random() < self._options.cutoff_probability else None
-        )
+        has_cutoff = generator.random() < self._options.cutoff_probability
+        cutoff_delay_seconds = generator.uniform(*self._options.cutoff_delay_range_seconds) if has_cutoff else None
         if job_index == 0:
             cutoff_delay_seconds = self._options.first_cutoff_delay_seconds or cutoff_delay_seconds
         job = self._retry_while_unknown(self._create_job, arguments, cutoff_delay_seconds)
