@@ -13,7 +13,6 @@ import pytest
 
 from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
 from coded_kmeans.client.connections.revocations import Revocations
-from coded_kmeans.coordinator.handlers.job_queries import JobQueries
 from coded_kmeans.coordinator.scheduling.attempt_state import AttemptState
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.coordinator.state import lifecycle
@@ -160,7 +159,7 @@ def disable_repair(monkeypatch):
 
 
 def hide_pauses(monkeypatch):
-    monkeypatch.setattr(JobQueries, "_find_pause_reason", lambda *_: None)
+    monkeypatch.setattr("coded_kmeans.coordinator.handlers.job_queries.find_pause_reason", lambda *_: None)
 
 
 def ignore_withdrawals(monkeypatch):
