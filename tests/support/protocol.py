@@ -14,6 +14,7 @@ import numpy as np
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment, PivotDecision
+from coded_kmeans.mpc.masks.lockstep import add_with_masks
 from coded_kmeans.mpc.runtime.arbiter import Arbiter
 from coded_kmeans.mpc.runtime.execution import run_program
 from coded_kmeans.mpc.runtime.messages import build_mask
@@ -347,18 +348,25 @@ def add_input(program, values):
     return sharing
 
 
-def bind_function(function, *inputs):
+def bind_function(function, *inputs, uses_masks=False):
     """Return the builder of a program whose outputs "0", "1", ... are the results of `function(*sharings)`."""
+
+    def add_function(program):
+        return function(*[add_input(program, values) for values in inputs])
 
     def build_program(group):
         program = Program(group)
         program.stage = OPERATION_STAGE
-        results = function(*[add_input(program, values) for values in inputs])
+        results = add_with_masks(program, add_function) if uses_masks else add_function(program)
         results = results if isinstance(results, tuple | list) else [] if results is None else [results]
         program.outputs = {str(index): sharing for index, sharing in enumerate(results)}
         return program
 
     return build_program
+
+
+def bind_with_masks(function, *inputs):
+    return bind_function(function, *inputs, uses_masks=True)
 
 
 def wrap_in_slice(function):

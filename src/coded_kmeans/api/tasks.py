@@ -156,6 +156,8 @@ class SeedTask(Message, frozen=True, tag="seed"):
     """Set if later tasks run the remaining trials of the only round."""
     incumbent: str | None = None
     """The state after the best of the round's earlier trials."""
+    uses_masks: bool = True
+    """Whether its conversions may use masks, which save hops and need more memory."""
 
     @property
     def inputs(self) -> tuple[str, ...]:
@@ -193,6 +195,7 @@ class ReseedTask(Message, frozen=True, tag="reseed"):
     """Whether the centers that it takes from `fallback` are perturbed, like those that replace empty ones."""
     large_cluster_size: int = 0
     """An unflagged center with at least this count becomes the job's fallback center."""
+    uses_masks: bool = True
 
     @property
     def inputs(self) -> tuple[str, ...]:
@@ -217,6 +220,7 @@ class PerturbTask(Message, frozen=True, tag="perturb"):
     """The seed point of a center with at least this count may get only a small offset."""
     fallback: str | None = None
     """That of the ReseedTask. The last task completes it, stores it, and takes the flagged centers from it."""
+    uses_masks: bool = True
 
     @property
     def inputs(self) -> tuple[str, ...]:

@@ -35,7 +35,9 @@ from coded_kmeans.circuits.library import (
     build_first_nonzero_circuit,
     build_one_or_two_circuit,
 )
+from coded_kmeans.circuits.masked_subtraction import build_masked_subtraction_circuit
 from coded_kmeans.circuits.shallow_conversion import build_shallow_conversion_circuit
+from coded_kmeans.circuits.shallow_division import build_shallow_division_circuit
 from coded_kmeans.circuits.simon import build_simon_circuit
 from coded_kmeans.circuits.tournament import build_argmin_circuit, build_masked_argmin_circuit
 from coded_kmeans.coding.conversion_code import get_conversion_code
@@ -232,7 +234,9 @@ def clear_caches() -> None:
         build_division_circuit,
         build_one_or_two_circuit,
         build_first_nonzero_circuit,
+        build_shallow_division_circuit,
         build_simon_circuit,
+        build_masked_subtraction_circuit,
     ):
         cached.cache_clear()
 

@@ -2,8 +2,11 @@
 
 import functools
 import itertools
+from collections.abc import Callable
+from typing import TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
 from coded_kmeans.api.objects import ObjectKind
 from coded_kmeans.api.tasks import (
@@ -43,14 +46,19 @@ from coded_kmeans.lloyd.seeding.rounds import (
     get_state_format,
 )
 from coded_kmeans.lloyd.seeding.sample import extract_rows, pack_sample, select_columns
+from coded_kmeans.mpc.masks.lockstep import add_with_masks
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.primitives.sources import encode_constant
 from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, rearrange
+
+MaskedTask = TypeVar("MaskedTask", bound=SeedTask | ReseedTask | PerturbTask)
 
 MAXIMUM_ROUND_COUNT = 8
 """A task stores its state, so a failed attempt loses at most this many rounds."""
 SCORES_PER_TRIAL_ROW = 6
 """One sampled row in one trial causes about as much traffic as this many scores of a batch."""
+MASK_MEMORY_FACTOR = 2.5
+"""The memory of a task with masks, over that of the same task without them."""
 MINIMUM_TASK_SCORE_COUNT = 2**17
 """A packing or a perturbation is not split below the memory of this many scores per slot."""
 MAXIMUM_TASK_SCORE_COUNT = 2**22
@@ -87,8 +95,8 @@ def choose_order_fraction(layout: ShareLayout, plan: SeedingPlan, batch_block_li
 
 
 def choose_round_count(layout: ShareLayout, plan: SeedingPlan, batch_block_limit: int) -> int:
-    """Return how many rounds fit the memory of one batch, and at least one."""
-    score_count = _count_batch_scores(layout, batch_block_limit)
+    """Return how many rounds with masks fit the memory of two batches, and at least one."""
+    score_count = int(2 * _count_batch_scores(layout, batch_block_limit) / MASK_MEMORY_FACTOR)
     return min(max(score_count // (SCORES_PER_TRIAL_ROW * plan.trial_count * plan.row_count), 1), MAXIMUM_ROUND_COUNT)
 
 
@@ -104,12 +112,17 @@ def choose_pack_column_count(layout: ShareLayout, plan: SeedingPlan, batch_block
     return max(_count_task_scores(layout, batch_block_limit) // column_score_count, 1)
 
 
-def choose_perturbed_center_count(layout: ShareLayout, plan: SeedingPlan, batch_block_limit: int) -> int:
-    """Return how many centers one task perturbs. Only the comparisons with the sample use all slots."""
+def _count_perturbation_scores(layout: ShareLayout, plan: SeedingPlan) -> int:
+    """Return the size of one center's perturbation. Only the comparisons with the sample use all slots."""
     parameters, column_count = plan.parameters, get_sample_format(layout.group, plan).shape[1]
     comparison_count = 3 * column_count + parameters.cluster_count + 2 * len(plan.list_roots())
-    score_count = SCORES_PER_TRIAL_ROW // 2 * comparison_count + SCORES_PER_CENTER_VALUE * parameters.feature_count
-    return min(max(_count_task_scores(layout, batch_block_limit) // score_count, 1), parameters.cluster_count)
+    return SCORES_PER_TRIAL_ROW // 2 * comparison_count + SCORES_PER_CENTER_VALUE * parameters.feature_count
+
+
+def choose_perturbed_center_count(layout: ShareLayout, plan: SeedingPlan, batch_block_limit: int) -> int:
+    """Return how many centers one task perturbs."""
+    center_count = _count_task_scores(layout, batch_block_limit) // _count_perturbation_scores(layout, plan)
+    return min(max(center_count, 1), plan.parameters.cluster_count)
 
 
 def choose_pair_count(layout: ShareLayout, sampled_row_count: int, batch_block_limit: int) -> int:
@@ -118,22 +131,41 @@ def choose_pair_count(layout: ShareLayout, sampled_row_count: int, batch_block_l
     return _count_task_scores(layout, batch_block_limit) // score_count
 
 
-def list_reseeding_splits(
-    layout: ShareLayout, plan: SeedingPlan, batch_block_limit: int, projects_centers: bool = False
-) -> list[int]:
-    """Return the `end_step` of each ReseedTask but the last. It runs alone, and may take two batches' memory."""
+def _list_reseeding_scores(layout: ShareLayout, plan: SeedingPlan, projects_centers: bool) -> list[int]:
+    """Return the size of each step."""
     parameters, column_count = plan.parameters, get_sample_format(layout.group, plan).shape[1]
     dropping_score_count = parameters.feature_count * parameters.precision_bits * 2 if plan.dropped_bits else 0
     projection_count = column_count + layout.group.slot_count + parameters.feature_count if projects_centers else 0
     center_score_count = SCORES_PER_TRIAL_ROW // 2 * (column_count + projection_count) + dropping_score_count
-    step_score_counts = [center_score_count] * parameters.cluster_count
-    step_score_counts += [SCORES_PER_TRIAL_ROW * plan.trial_count * column_count] * len(plan.reseeding_rounds)
+    round_score_count = SCORES_PER_TRIAL_ROW * plan.trial_count * column_count
+    return [center_score_count] * parameters.cluster_count + [round_score_count] * len(plan.reseeding_rounds)
+
+
+def list_reseeding_splits(
+    layout: ShareLayout, plan: SeedingPlan, batch_block_limit: int, projects_centers: bool = False
+) -> list[int]:
+    """Return the `end_step` of each ReseedTask but the last. It runs alone, and may take two batches' memory."""
     splits, score_count, limit = [], 0, 2 * _count_task_scores(layout, batch_block_limit)
-    for step, step_score_count in enumerate(step_score_counts):
+    for step, step_score_count in enumerate(_list_reseeding_scores(layout, plan, projects_centers)):
         if (score_count := score_count + step_score_count) > limit and step:
             splits.append(step)
             score_count = step_score_count
     return splits
+
+
+def choose_masks(layout: ShareLayout, batch_block_limit: int, task: MaskedTask) -> MaskedTask:
+    """Return `task` with `uses_masks` set to whether it then fits the memory of two batches."""
+    plan = SeedingPlan(task.parameters, task.sample_row_count)
+    if isinstance(task, SeedTask):
+        trial_count = (task.end_round - task.first_round) * ((task.end_trial or plan.trial_count) - task.first_trial)
+        score_count = SCORES_PER_TRIAL_ROW * trial_count * plan.row_count // layout.group.slot_count
+    elif isinstance(task, ReseedTask):
+        score_count = sum(_list_reseeding_scores(layout, plan, task.projects_centers)[task.first_step : task.end_step])
+    else:
+        score_count = (task.end_center - task.first_center) * _count_perturbation_scores(layout, plan)
+    return replace(
+        task, uses_masks=MASK_MEMORY_FACTOR * score_count <= 2 * _count_task_scores(layout, batch_block_limit)
+    )
 
 
 def _read_rows(program: Program, rows: SampledRows, feature_count: int) -> Sharing:
@@ -296,6 +328,12 @@ def _add_copy(program: Program, task: CopyTask) -> dict[ObjectKind, Sharing]:
     return copies
 
 
+def _add_masked_task(
+    program: Program, task: MaskedTask, add_task: Callable[[Program, MaskedTask], dict[ObjectKind, Sharing]]
+) -> dict[ObjectKind, Sharing]:
+    return add_with_masks(program, lambda each: add_task(each, task)) if task.uses_masks else add_task(program, task)
+
+
 def add_start_task(program: Program, task: StartTask) -> dict[ObjectKind, Sharing]:
     """Return the unchecked outputs of `task`, in the group that runs it."""
     match task:
@@ -307,10 +345,10 @@ def add_start_task(program: Program, task: StartTask) -> dict[ObjectKind, Sharin
         case PackTask():
             return {"sample": _add_packing(program, task)}
         case SeedTask():
-            return _add_rounds(program, task)
+            return _add_masked_task(program, task, _add_rounds)
         case ReseedTask():
-            return _add_reseeding(program, task)
+            return _add_masked_task(program, task, _add_reseeding)
         case PerturbTask():
-            return _add_perturbation(program, task)
+            return _add_masked_task(program, task, _add_perturbation)
         case CopyTask():
             return _add_copy(program, task)

@@ -57,7 +57,12 @@ def check_start_memory(
         return
     if seeding.batch_exceeds_smallest_tasks(layout, batch_block_limit):
         return
-    tasks = _list_largest_tasks(layout, batch_block_limit, is_warm_start)
+    tasks = [
+        seeding.choose_masks(layout, batch_block_limit, task)
+        if isinstance(task, SeedTask | ReseedTask | PerturbTask)
+        else task
+        for task in _list_largest_tasks(layout, batch_block_limit, is_warm_start)
+    ]
     task_bytes = max(build_program(layout.group, task).predict_cost().peak_memory_bytes for task in tasks)
     if task_bytes > sizing.compute_attempt_memory_limit(budget_bytes):
         required_mib = math.ceil((sizing.RESERVED_MEMORY_BYTES + task_bytes) / 2**20)

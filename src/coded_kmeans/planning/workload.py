@@ -32,7 +32,7 @@ from coded_kmeans.planning import sizing
 from coded_kmeans.planning.mask_choice import Resources, prefers_leader_masks
 from coded_kmeans.planning.masks import MAXIMUM_OBJECTS_PER_GROUP, LeaderMaskPlan, MaskPlan, plan_masks
 from coded_kmeans.planning.programs import build_program
-from coded_kmeans.planning.seeding import choose_perturbed_center_count, choose_round_count
+from coded_kmeans.planning.seeding import choose_masks, choose_perturbed_center_count, choose_round_count
 from coded_kmeans.planning.timing import Attempts
 from coded_kmeans.planning.uplinks import limit_lane_count
 
@@ -120,25 +120,28 @@ class Workload:
     def _count_sampled_rows(self, is_reseeding: bool) -> int:
         return sum(count_sampled_rows(self.parameters, self.holder_row_counts, is_reseeding))
 
+    def _predict_start_cost(self, task: SeedTask | ReseedTask | PerturbTask) -> Cost:
+        return self._predict_cost(choose_masks(self.layout, self._block_limit, task))
+
     def _predict_perturbation(self, plan: SeedingPlan, release: str | None) -> tuple[Cost, float]:
         center_count = choose_perturbed_center_count(self.layout, plan, self._block_limit)
         task = PerturbTask(
             self.parameters, plan.row_count, (), "", 0, center_count, release, sum(self.holder_row_counts), release
         )
-        return self._predict_cost(task), self.parameters.cluster_count / center_count
+        return self._predict_start_cost(task), self.parameters.cluster_count / center_count
 
     def predict_reseeding(self) -> list[tuple[Cost, float]]:
         """As `predict_seeding`, for a warm start."""
         plan = SeedingPlan(self.parameters, self._count_sampled_rows(is_reseeding=True))
         task = ReseedTask(self.parameters, plan.row_count, (), "", "", None)
-        return [(self._predict_cost(task), 1), self._predict_perturbation(plan, "")]
+        return [(self._predict_start_cost(task), 1), self._predict_perturbation(plan, "")]
 
     def predict_seeding(self) -> list[tuple[Cost, float]]:
         """Return the first task of each stage of k-means++, and the number of such tasks. They run in sequence."""
         parameters = self.parameters
         plan = SeedingPlan(parameters, self._count_sampled_rows(is_reseeding=False))
         round_count = min(choose_round_count(self.layout, plan, self._block_limit), parameters.cluster_count)
-        cost = self._predict_cost(SeedTask(parameters, plan.row_count, (), None, 0, round_count))
+        cost = self._predict_start_cost(SeedTask(parameters, plan.row_count, (), None, 0, round_count))
         return [(cost, parameters.cluster_count / round_count), self._predict_perturbation(plan, None)]
 
     def predict_validation(self, block_count: int) -> Attempts:

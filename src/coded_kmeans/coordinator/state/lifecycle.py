@@ -173,6 +173,9 @@ async def read_current_job(context: Context, job_id: str) -> tuple[JobRecord, in
 
 async def read_progress(context: Context, job_id: str) -> JobProgress:
     """As `read_current_job`, with all of the job's records."""
+    await context.view.refresh()
+    if (progress := context.view.jobs.get(job_id)) and not is_past_cutoff(context, progress.job):
+        return progress
     await read_current_job(context, job_id)
     await context.view.refresh()
     if progress := context.view.jobs.get(job_id):

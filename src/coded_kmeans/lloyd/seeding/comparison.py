@@ -1,4 +1,7 @@
-"""Comparisons and bit decompositions of F_p sharings, in a number of hops that is logarithmic in their width."""
+"""Comparisons and bit decompositions of F_p sharings, in a number of hops that is logarithmic in their width.
+
+They use the masks of a program that has a pool, and are direct conversions otherwise.
+"""
 
 import functools
 
@@ -7,9 +10,12 @@ import numpy as np
 from coded_kmeans.circuits.shallow_conversion import build_shallow_conversion_circuit
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import LANE_COUNT
+from coded_kmeans.coding.rmfe import ONES
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.masks.lockstep import get_mask_pool
+from coded_kmeans.mpc.primitives.evaluator import reembed_slots
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.primitives.sources import encode_constant, generate_constants
 from coded_kmeans.mpc.runtime.program import Sharing, concatenate, pad_rows
@@ -17,9 +23,18 @@ from coded_kmeans.mpc.runtime.program import Sharing, concatenate, pad_rows
 
 def decompose_in_binary(values: Sharing, bit_count: int, first_bit: int = 0) -> Sharing:
     """Return the embedded bits[bit, unit] from `first_bit` up of the flat `values`, each below `2**bit_count - 1`."""
+    units, pool = pad_rows(values, LANE_COUNT), get_mask_pool(values.program)
+    if pool and pool.covers_values(len(units), bit_count):
+        return reshare(pool.decompose_units(units, bit_count, first_bit), reembed_slots)
     code = get_conversion_code(values.program.group, is_prime=True)
     build_circuit = functools.partial(build_shallow_conversion_circuit, first_bit=first_bit)
-    return convert_to_binary(pad_rows(values, LANE_COUNT), bit_count, code, build_circuit)
+    return convert_to_binary(units, bit_count, code, build_circuit)
+
+
+def convert_bits(bits: Sharing) -> Sharing:
+    """As `convert_to_prime`."""
+    pool = get_mask_pool(bits.program)
+    return pool.convert_products(bits * ONES) if pool else convert_to_prime(bits)
 
 
 def decompose_words(words: Sharing, bit_count: int) -> Sharing:
@@ -31,7 +46,11 @@ def decompose_words(words: Sharing, bit_count: int) -> Sharing:
 
 def decompose_values(values: Sharing, bit_count: int, first_bit: int = 0) -> Sharing:
     """As `decompose_in_binary`, but return degree-D F_p bits[bit, ...] in the shape of `values`."""
-    bits = convert_to_prime(decompose_in_binary(values, bit_count, first_bit))
+    pool = get_mask_pool(values.program)
+    if pool and pool.covers_values(-(-values.size // LANE_COUNT), bit_count):
+        bits = pool.convert_products(pool.decompose_units(pad_rows(values, LANE_COUNT), bit_count, first_bit))
+    else:
+        bits = convert_bits(decompose_in_binary(values, bit_count, first_bit))
     return bits[:, : values.size].reshape(len(bits), *values.shape)
 
 

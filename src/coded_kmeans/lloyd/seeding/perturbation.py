@@ -22,14 +22,14 @@ import functools
 
 import numpy as np
 
-from coded_kmeans.circuits.library import build_division_circuit
+from coded_kmeans.circuits.shallow_division import build_shallow_division_circuit
 from coded_kmeans.circuits.simon import WORD_BITS, build_simon_circuit
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.coding.rmfe import EMBED
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.lloyd.seeding.comparison import clamp_coordinates, decompose_words, find_positive
+from coded_kmeans.lloyd.seeding.comparison import clamp_coordinates, convert_bits, decompose_words, find_positive
 from coded_kmeans.lloyd.seeding.plan import (
     COMPARABLE_BITS,
     DISTANCE_RATIO,
@@ -43,7 +43,6 @@ from coded_kmeans.lloyd.seeding.plan import (
 )
 from coded_kmeans.lloyd.seeding.rounds import SeedingState, encode_row_values, encode_row_weights
 from coded_kmeans.lloyd.update import recompose_bits
-from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_constant, generate_constants
@@ -182,7 +181,7 @@ def _derive_factors(sample: Sharing, key_points: Sharing | None, indexes: range,
     generate = functools.partial(_embed_counters, indexes.start * feature_count, unit_count)
     key_bits = _broadcast_values(key.reshape(-1, 1), key.size, unit_count)
     inputs = generate_constants(program, BINARY_FIELD, generate), key_bits
-    bits = convert_to_prime(evaluate_circuit(build_simon_circuit(), concatenate(inputs))[: 2 * OFFSET_BITS])
+    bits = convert_bits(evaluate_circuit(build_simon_circuit(), concatenate(inputs))[: 2 * OFFSET_BITS])
     program.stage = "offsets"
     factors = recompose_bits(bits[:OFFSET_BITS] - bits[OFFSET_BITS:])
     return factors[:value_count].reshape(-1, feature_count)
@@ -199,9 +198,8 @@ def _divide_and_reflect(numerators: Sharing, counts: Sharing, plan: SeedingPlan)
     shifted = numerators + divisors * (8 << value_bits) + counts * (plan.offset_divisor // 2)
     operands = concatenate([shifted[None], _broadcast_values(divisors, 1, *shifted.shape)]).reshape(2, -1)
     words, program.stage = decompose_words(operands, bit_count), "division"
-    fallback = encode_constant(program, BINARY_FIELD, 0, 1, *words.shape[1:])
-    bits = evaluate_circuit(build_division_circuit(bit_count, value_bits + 4, 1, 1, 1), concatenate([words, fallback]))
-    reflected = convert_to_prime(bits[:value_bits] + bits[value_bits])
+    bits = evaluate_circuit(build_shallow_division_circuit(bit_count, value_bits + 4), words)
+    reflected = convert_bits(bits[:value_bits] + bits[value_bits])
     return recompose_bits(reflected)[: shifted.size].reshape(*shifted.shape)
 
 

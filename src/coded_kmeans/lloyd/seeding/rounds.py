@@ -19,6 +19,7 @@ from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ObjectFormat
 from coded_kmeans.lloyd.seeding.comparison import (
+    convert_bits,
     decompose_in_binary,
     decompose_values,
     find_positive,
@@ -26,7 +27,6 @@ from coded_kmeans.lloyd.seeding.comparison import (
     subtract_pairs,
 )
 from coded_kmeans.lloyd.seeding.plan import DRAW_BITS, SeedingPlan
-from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_constant, encode_public, generate_constants
 from coded_kmeans.mpc.runtime.program import Program, Sharing, compute, concatenate
@@ -87,7 +87,7 @@ def derive_draws(sample: Sharing, plan: SeedingPlan, rounds: range) -> Sharing:
     key_bits = decompose_in_binary(key, plan.potential_bits + 1)[:-1]
     matrix = generate_constants(program, BINARY_FIELD, functools.partial(plan.generate_draw_matrix, rounds))
     draws = matrix @ concatenate([encode_constant(program, BINARY_FIELD, ONES, 1, 1), key_bits])
-    return convert_to_prime(draws)[:, 0].reshape(len(rounds), plan.trial_count, DRAW_BITS)
+    return convert_bits(draws)[:, 0].reshape(len(rounds), plan.trial_count, DRAW_BITS)
 
 
 def _accumulate_columns(values: Array) -> Array:

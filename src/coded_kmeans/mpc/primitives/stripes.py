@@ -79,6 +79,13 @@ class StripeExchange:
         self, session: Session, step: Step, hop: int = FROM_KINGS, own_inbox: Shares | None = None
     ) -> Array:
         """Return this worker's new shares, in the shape of the values. An anchor of `hop` passes its `own_inbox`."""
+        stripes = await self.receive_stripes(session, step, hop, own_inbox)
+        return stripes.ravel()[: self._values.size].reshape(self._values.shape)
+
+    async def receive_stripes(
+        self, session: Session, step: Step, hop: int = FROM_KINGS, own_inbox: Shares | None = None, row_count: int = 1
+    ) -> Array:
+        """Return stripes[stripe, :] of the kings' answers, each of `row_count` times `width` elements."""
         code, degree = self.code, self.group.product_degree
         if own_inbox:
             answers = Codeword(code, degree, own_inbox, step.stage)
@@ -96,7 +103,7 @@ class StripeExchange:
             session.output_checks.append(functools.partial(self._verify_stripes, session, answers, values, stripes))
             return stripes
 
-        return (await self.compute(session, decode_stripes)).ravel()[: self._values.size].reshape(self._values.shape)
+        return await session.channel.compute(decode_stripes, row_count * self.group.size * self.message_bytes)
 
     def _verify_stripes(self, session: Session, answers: Codeword, values: Sequence[Buffer], stripes: Array) -> None:
         """Check on digests that `values` complete the `answers`, and differ from `stripes` by a degree below T.

@@ -1,0 +1,75 @@
+"""The opening of masked slots to the whole group, in two hops, from any quorum and with no agreement.
+
+The first hop is that of a reshare. Each king then sends every worker its mapped slots, which lie on the stripe code
+again. Any T workers learn the mapped slots and nothing else: not what the map drops, nor the other coefficients.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from coded_kmeans.coding.lagrange import get_code
+from coded_kmeans.fields.field import Array, Field
+from coded_kmeans.mpc.primitives.reshare import SlotMap, keep_slots
+from coded_kmeans.mpc.primitives.stripes import FROM_KINGS, StripeExchange
+from coded_kmeans.mpc.runtime.cost import Hop
+from coded_kmeans.mpc.runtime.dealing import verify_polynomials
+from coded_kmeans.mpc.runtime.pads import PadPool, Pads, SelfDealtPadPool
+from coded_kmeans.mpc.runtime.program import Sharing, rearrange
+from coded_kmeans.mpc.runtime.session import Session, Step
+
+
+def open_slots(values: Sharing, slot_map: SlotMap = keep_slots, pool_type: type[PadPool] = SelfDealtPadPool) -> Sharing:
+    """Return the public slots[slot, column] of the flattened `values`, after `slot_map`, as polynomials of degree 0.
+
+    The caller must have added a mask that makes them uniform (leak). Only syndromes check the kings, so the group needs
+    a surplus answer.
+    """
+    program, group = values.program, values.program.group
+    if not group.surplus_count:
+        raise ValueError("open_slots needs a group whose surplus_count is positive")
+    exchange = StripeExchange(values, group.product_degree, pool_type, bit_transposed=True)
+    take_pads = exchange.declare_padded_hop()
+    stripes = values.derive(degree=0, shape=(group.stripe_count, group.slot_count * exchange.width))
+
+    async def serve_as_king(session: Session, step: Step, pads: Pads) -> None:
+        codeword = await exchange.receive_as_king(session, step, pads)
+        slots = await exchange.compute(session, lambda: np.ascontiguousarray(slot_map(codeword.evaluate())))
+        session.send(
+            step, FROM_KINGS, ((each, slots) for each in session.members if not session.has_passed(each, step))
+        )
+
+    async def run(session: Session, step: Step, shares: Array) -> list[Array | None]:
+        pads = await exchange.compute(session, take_pads)
+        session.start_background_task(serve_as_king(session, step, pads))
+        await exchange.send_to_kings(session, step, pads, shares)
+        return [await exchange.receive_stripes(session, step, row_count=group.slot_count)]
+
+    def join_stripes(shares: Array) -> Array:
+        by_slot = shares.reshape(len(shares), group.slot_count, -1).swapaxes(0, 1)
+        return by_slot.reshape(group.slot_count, -1)[:, : values.size]
+
+    hops = [*exchange.hops, Hop(group.size - 1, group.slot_count * exchange.message_bytes)]
+    program.add_operation(run, [values], [stripes], hops)
+    return rearrange(join_stripes, stripes)
+
+
+def encode_slots(slots: Sharing, translate: Callable[[Array], Array], field: Field, *shape: int) -> Sharing:
+    """Return the polynomials of degree L - 1 over `field` whose slots are `translate` of the opened `slots`.
+
+    They become factors (leak). The executor runs this twice, which would repeat an error in the cached interpolation.
+    """
+    program, code = slots.program, get_code(field, slots.program.group)
+    output = Sharing(program, field, len(slots) - 1, shape)
+
+    async def run(session: Session, _: Step, opened: Array) -> list[Array | None]:
+        def evaluate_own_shares() -> Array:
+            secrets = np.ascontiguousarray(translate(opened).reshape(len(slots), -1), field.dtype)
+            shares = code.evaluate(code.slot_points, (session.position,), secrets)
+            verify_polynomials(session, code, output.degree, {session.position: shares[0]}, secrets)
+            return shares.reshape(shape)
+
+        return [await session.channel.compute(evaluate_own_shares, len(slots) * output.size * field.dtype.itemsize)]
+
+    program.add_operation(run, [slots], [output], kind="function")
+    return output
