@@ -34,6 +34,7 @@ Each file records one design decision: the problem, the options with their figur
 ## Initial and released centers
 
 - [k-means-plus-plus.md](k-means-plus-plus.md): Greedy k-means++ on a shared sample
+- [start-latency.md](start-latency.md): Masks that halve the hops of k-means++ and of a warm start
 - [warm-start.md](warm-start.md): Starting from another job's centers
 - [reseeding.md](reseeding.md): Replacing a warm start's empty centers on shares
 - [perturbed-start.md](perturbed-start.md): Initial centers that determine no row
@@ -89,6 +90,7 @@ Each file records one design decision: the problem, the options with their figur
 - [tls-key-limit.md](tls-key-limit.md): Replacing connections before the AES-GCM key limit
 - [proxy.md](proxy.md): Clients that connect through `HTTPS_PROXY`
 - [sites.md](sites.md): Sites, their emulation, NAT and IPv6
+- [repair-by-site.md](repair-by-site.md): Repairs that returning workers share, within a part of the uplinks
 - [site-rates.md](site-rates.md): The rate behind full uplinks, with a slow or lost site, and the default fault threshold
 - [site-status.md](site-status.md): Lateness and failing links by site, the finish estimate, and a trial of `cluster check`
 
@@ -96,6 +98,7 @@ Each file records one design decision: the problem, the options with their figur
 
 - [request-order.md](request-order.md): Keeping a delayed copy of a request from undoing a later one
 - [metadata-store.md](metadata-store.md): Conditional transactions whose responses may be lost
+- [store-round-trips.md](store-round-trips.md): Linearizable reads in one round trip, and a view from one snapshot
 - [record-confirmation.md](record-confirmation.md): What a response may confirm, and which record wins in a recovery
 - [replacement-quorums.md](replacement-quorums.md): Replacements that the replaced workers know nothing of
 - [recovery-machine.md](recovery-machine.md): Recovery as a state machine

@@ -101,4 +101,4 @@ def test_repair_beside_a_running_job_uses_at_most_a_tenth_of_the_uplink():
             seconds = wait_for_rows(cluster)
     byte_count = sum(size for _, size in frames)
     assert seconds > 3 * BURST_SECONDS
-    assert 0.05 < byte_count / (seconds + BURST_SECONDS) / UPLINK_BYTES_PER_SECOND < 0.1
+    assert 0.03 < byte_count / (seconds + BURST_SECONDS) / UPLINK_BYTES_PER_SECOND < 0.1

@@ -21,8 +21,8 @@ from coded_kmeans.planning.programs import build_program
 
 MAXIMUM_BYTES_PER_SECOND = 16 * 2**20
 """Of repaired shares, while the cluster is busy. It limits the CPU time, and the traffic on unknown uplinks."""
-UPLINK_FRACTION = 0.08
-"""It leaves a job that fills the uplink 0.9 of its rate, also with the headers and the coarse pacing."""
+UPLINK_FRACTION = 0.05
+"""A job fills only part of an uplink, and also lacks the targets. With 0.08 it lost an eighth of its rate."""
 BURST_SECONDS = 5.0
 """One repair uses this much of the rate. Those of running tasks may exceed the rate by twice as much."""
 MAXIMUM_DEFERRAL_SECONDS = 300.0
