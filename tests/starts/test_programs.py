@@ -1,5 +1,7 @@
 """The programs of k-means++ on the in-memory network choose the reference's centers."""
 
+import functools
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -181,7 +183,9 @@ def test_faults_do_not_change_the_centers(faults):
     check_seeding(CHECKED_GROUP, parameters, create_uploads(parameters, [12, 12]), faults, round_count=1)
 
 
-def test_pivot_owner_that_stops_does_not_change_the_centers():
+def test_pivot_owner_that_stops_does_not_change_the_centers(monkeypatch):
+    """Only a task without masks has owners."""
+    monkeypatch.setattr("tests.starts.support.SeedTask", functools.partial(SeedTask, uses_masks=False))
     parameters = create_job(2).parameters
     uploads = create_uploads(parameters, [20])
 
