@@ -38,7 +38,7 @@ class DrivenGroup:
         self.context.registry.location_masks = dict.fromkeys(jobs, ALL_WORKERS)
         link = mock.Mock(heartbeat=mock.Mock(connected_peers=encode_mask(ALL_WORKERS), missing_lane_peers=b""))
         self.context.registry.links = dict.fromkeys(range(GROUP.size), link)
-        self.context.count_lanes.return_value = 0
+        self.context.count_lanes.return_value, self.context.view.coordinators = 0, {}
         self.context.get_budgeted_cluster.return_value = self.context.cluster
         self._driver, self._failing_job_id = GroupDriver(self.context, 0, {"lease": 1}), failing_job_id
         self._driver._tasks, self._driver._create_attempt = asyncio.get_running_loop(), self._create_attempt

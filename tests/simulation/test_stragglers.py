@@ -204,12 +204,8 @@ def test_tasks_that_wait_for_their_inputs_do_not_delay_the_next_batch(monkeypatc
     async def schedule_tasks():
         keys = [TaskKey("0", 0, "assign", index) for index in range(9)]
         ready_tasks = [ReadyTask(key, 0, GroupParameters(4, 1, 1), mock.Mock(inputs=()), 10**6) for key in keys]
-        context = mock.Mock(
-            stalls={},
-            **{
-                "view.jobs": {"0": mock.Mock(ready_tasks=ready_tasks, early_batches=[], job=mock.Mock(warm_start=None))}
-            },
-        )
+        job = mock.Mock(ready_tasks=ready_tasks, early_batches=[], speculative_tasks=[], job=mock.Mock(warm_start=None))
+        context = mock.Mock(stalls={}, **{"view.jobs": {"0": job}, "view.coordinators": {}})
         context.cluster.batch_budget_bytes = context.cluster.worker_memory_budget_bytes = 2**30
         context.count_lanes.return_value = 0
         context.get_budgeted_cluster.return_value = context.cluster
