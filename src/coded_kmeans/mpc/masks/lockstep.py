@@ -13,8 +13,7 @@ Truncation and reduction modulo p make the mask's word lower than `r` by less th
 bit absorbs the error.
 """
 
-import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import replace
 from typing import NamedTuple, TypeVar
 
@@ -162,12 +161,13 @@ get_mask_pool: Callable[[Program], MaskPool | None] = _pools.get
 """Returns the pool of a program while `add_with_masks` builds it."""
 
 
-@contextlib.contextmanager
-def _provide_pool(program: Program, sizes: MaskSizes | None) -> Iterator[MaskPool]:
+def _add_with_pool(
+    program: Program, sizes: MaskSizes | None, add_operations: Callable[[Program], Result]
+) -> tuple[Result, MaskSizes]:
     stage = program.stage
     _pools[program], program.stage = MaskPool(program, sizes), stage
     try:
-        yield _pools[program]
+        return add_operations(program), _pools[program].used
     finally:
         del _pools[program]
 
@@ -179,7 +179,5 @@ def add_with_masks(program: Program, add_operations: Callable[[Program], Result]
     """
     if program.verifies_products:
         return add_operations(program)
-    with _provide_pool(copy := Program(program.group), None) as counter:
-        add_operations(copy)
-    with _provide_pool(program, counter.used):
-        return add_operations(program)
+    _, sizes = _add_with_pool(Program(program.group), None, add_operations)
+    return _add_with_pool(program, sizes, add_operations)[0]
