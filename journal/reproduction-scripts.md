@@ -105,3 +105,7 @@ None showed its bug. Of the unchanged scripts, 35 of 38 and 21 of 22 passed. No 
 A second model reviewed the last two copies. The first three were written again from their descriptions, and were not run on 94723cb.
 A third model read the differences of all copies. They keep their verdicts. The third copy's fallback does not meet the trigger, so its pass shows little more than
 402 cancellations without an omitted batch. `test_no_result_is_recorded_after_a_cancellation` forces that race.
+
+On a817ce2, 53 of the 60 passed, with those five copies, and none showed its bug. Seven got no verdict. Six were stopped after 200 to 660 s on oversubscribed cores:
+`coordinators_preempt_reconciliation`, `concurrent_downloads_mix_files`, both variants of `old_etcd_member_returns`, and the second ones of `confirmed_changes_vanish` and
+`replacement_destroys_data`. `cancelled_result_never_repaired` did not run.
