@@ -52,6 +52,11 @@ If S workers lack a batch's masks, every other worker is needed, and a pause blo
 The first test of this failed: the batches that started after the pause took masks too, because a paused worker counts as responsive for 3 s.
 They were all blocked, so the group had no other work. The selection now ignores workers that have missed one heartbeat, if a quorum remains.
 
+Seed 50011 then abandoned a batch under rotating pauses, on some traces only. A worker had not caught up with a preparation on its slow link, and was paused again
+when a batch took those masks. They had a responsive quorum only until the pauses rotated. A batch now takes degraded masks only if the members that lack them and the
+paused ones are at most S together, counting twice one that is both. A first version waived that while more than S had missed a heartbeat, and seed 30011 failed
+while a resumed worker caught up. A pause that begins later can still abandon a batch.
+
 What remains: with 5% of the workers paused at all times, a group that has lost a whole site's masks *after the seal* almost never has a
 responsive quorum for them. Only masks of a lower degree, or an S above a site's workers plus the paused ones, would change that.
 
@@ -116,11 +121,11 @@ four nights of one named job with 8,200 to 30,200 rows. It ran without engines, 
 | Two workers restart after the seal | Masks in every batch |
 
 All 12 jobs had the reference's centers. In the run with forced engines, the workers logged each mask that they took: each of 99 served one attempt.
-There, the job after the four restarts took 42 s instead of about 17 s, without an abandoned attempt. Its cause was not found; the cores were shared.
+There, the job after the four restarts took 42 s instead of about 17 s, without an abandoned attempt. The cores were shared, and a repetition took 21 s against 19 s.
 
 The fault histories now also wait for `degraded_coverage` to be 0. That is the condition that they had before, since `coverage` then excluded degraded masks.
 
-Two faults were found and fixed: the long pauses above, and too few objects if no upload fills a segment, which gives fewer and larger batches than were planned.
+Three faults were found and fixed: the long and the rotating pauses above, and too few objects if no upload fills a segment, which gives fewer and larger batches than were planned.
 
 Not measured: on capped links with 5% paused, the preparation's rate, the latency of uploads and repairs beside it, and whether masks that 6 to 10
 of 150 workers lack gain more than their blocked batches cost.

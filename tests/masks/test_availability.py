@@ -200,15 +200,34 @@ def test_paused_worker_abandons_no_batch_while_the_group_has_other_batches(clust
     assert paused_tasks[0].masks and not paused_tasks[-1].masks and not batch_failures
 
 
+def test_batch_takes_no_masks_that_the_next_rotation_of_pauses_would_block(cluster, batch_failures):
+    """Worker 0 lacks the masks and is paused, so their quorum is responsive only until the pauses rotate."""
+    job_id = create_prepared_job(cluster, iteration_count=1)
+    with suspend_preparations():
+        restart_workers(cluster, cluster.workers[:1])
+        with pause_workers(cluster.workers[:1]):
+            cluster.advance_time(4)
+            cluster.fabric.latency_seconds = 0.03
+            cluster.start_call("admin", "seal_job", job_id)
+            cluster.run_until(lambda: cluster.coordinators[0].service._context.view.own_claims)
+    with pause_workers(cluster.workers[1:2]):
+        cluster.advance_time(2 * STALL_SECONDS)
+    cluster.fabric.latency_seconds = 0.002
+    cluster.assert_result(job_id, "a")
+    assert not batch_failures
+
+
 @pytest.mark.parametrize("has_pauses", [False, True])
 def test_preparation_proceeds_beside_a_continuous_series_of_uploads(cluster, single_object_preparations, has_pauses):
+    """The padding of the last upload raises the need for masks, so the coverage is that before it starts."""
     job_id, uploads = cluster.create_job("", 2, expected_row_count=ROW_COUNT), []
     for index in range(3):
         with pause_workers(cluster.workers[index : index + has_pauses]):
             for row in ROWS["a"][4 * index : 4 * index + 4]:
+                if len(uploads) == 11:
+                    assert get_masks(cluster, job_id).coverage == 1
                 uploads.append(cluster.start_call("a", "upload", job_id, row[None], name=str(len(uploads))))
                 cluster.advance_time(0.5)
-    assert get_masks(cluster, job_id).coverage == 1
     cluster.run_until(lambda: all(each.done() for each in uploads))
     assert sum(each.result().row_count for each in uploads) == 12
 

@@ -37,6 +37,11 @@ class Members(NamedTuple):
         """Return whether an open job needs no replacement for the object."""
         return self.is_usable(locations) and not self.is_degraded(locations)
 
+    def tolerates_rotation(self, locations: int, timely: int) -> bool:
+        """Return False for a degraded object that has no quorum once others pause in place of those not in `timely`."""
+        missing_count = self.count_lacking_workers(locations) + (self.present & ~timely).bit_count()
+        return not self.is_degraded(locations) or missing_count <= self.group.fault_threshold
+
     def is_lost(self, locations: int) -> bool:
         """Return whether the object would be unusable even if every absent member returned with it."""
         return not locations & self.present or self.count_lacking_workers(locations) > self.group.fault_threshold

@@ -104,9 +104,11 @@ class MaskPool:
             members.group.quorum,
             plan.count_batch_objects(task.block_count),
         )
-        if not names:
+        indexes = context.get_members(self._group_index)
+        timely_members = build_mask(context.registry.get_responsive_workers(indexes, MISSED_HEARTBEAT_SECONDS))
+        if not names or not members.tolerates_rotation(common_locations, timely_members):
             return task, set()
-        others = set(context.get_members(self._group_index)).difference(iterate_mask(common_locations))
+        others = set(indexes).difference(iterate_mask(common_locations))
         return replace(task, masks=tuple(names), mask_format=plan.mask_format), others
 
     def spend_masks(self, names: Sequence[str]) -> None:
