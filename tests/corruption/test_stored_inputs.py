@@ -26,7 +26,7 @@ def run_with_wrong_share(scenario, name, position, offset=0, intercept_message=N
 
 
 @pytest.mark.parametrize("down_count", [0, GROUP.fault_threshold])
-@pytest.mark.parametrize("kind", [kind for kind in TASK_KINDS if kind != "prepare"])
+@pytest.mark.parametrize("kind", [kind for kind in TASK_KINDS if "prepare" not in kind])
 def test_wrong_share_of_an_input_gives_no_wrong_output(kind, down_count):
     scenario = get_scenario(GROUP, kind, down_count)
     position = next(each for each in scenario.running_positions if each != scenario.repair_target)

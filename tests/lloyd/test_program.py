@@ -37,4 +37,7 @@ def test_wrong_field_or_degree_is_refused(message, misuse):
 
 @pytest.mark.parametrize(("base", "union"), [(Report, AnyReport), (Decision, AnyDecision)])
 def test_every_message_of_an_agreement_can_be_decoded(base, union):
-    assert set(typing.get_args(union)) == {each for each in base.__subclasses__() if "coded_kmeans" in each.__module__}
+    message_types = base.__subclasses__()
+    for message_type in message_types:
+        message_types += message_type.__subclasses__()
+    assert set(typing.get_args(union)) == {each for each in message_types if "coded_kmeans" in each.__module__}
