@@ -106,7 +106,8 @@ def change_pad_code(monkeypatch, compute_weights):
 
     def get_changed_code(field, group):
         code = get_code(field, group)
-        return SimpleNamespace(worker_points=code.worker_points, get_interpolation=partial(compute_weights, code))
+        get_interpolation = partial(compute_weights, code)
+        return SimpleNamespace(group=group, worker_points=code.worker_points, get_interpolation=get_interpolation)
 
     monkeypatch.setattr(pads, "get_code", get_changed_code)
 
