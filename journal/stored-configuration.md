@@ -63,6 +63,10 @@ An added member and a last member that has lost its disk have the same files, an
 A worker with shares of another group than its configured one refuses to start, which covers a lowered size and several groups. A download checks that all slots
 hold the same centers within their range, which fails at any other points. Empty spares do not count towards the quorum that proves a cluster without jobs.
 
+That refusal did not cover several groups. With two groups raised from 6 to 7, only worker 6 refuses to start. Workers 7 to 11 hold the points 1 to 5 under the positions 0 to 4,
+so the added worker 12 has the proven position 5 and the point 6. In the simulation, the repair gave it the rows. A worker without shares is therefore admitted only if its index
+would be in its group at the lowest size that is still possible. A worker with shares is always admitted, so unchanged groups keep their quorums without their last workers.
+
 ## Numbered configurations
 
 A file has a list of configurations, each with a `number`, and the last one is in effect. The handshake and the snapshot carry that number. Today it is

@@ -27,6 +27,8 @@ class _Greeting(msgspec.Struct, frozen=True):
     is_stored: bool
     has_jobs: bool
     """Whether the worker had records of jobs, and no stored configuration, at its start."""
+    has_shares: bool
+    """Whether the worker's own data proved its position at its start."""
     minimum_group_size: int
     """The lower bound on the size under which shares were stored, as far as the process knows."""
 
@@ -46,7 +48,7 @@ class ConfigurationGuard:
         minimum_group_size: int = 0,
     ) -> None:
         self._is_coordinator, self._has_jobs = identity.role == "coordinator", has_jobs
-        self._minimum_group_size = minimum_group_size
+        self._minimum_group_size, self._has_shares = minimum_group_size, minimum_group_size > 0
         self._workers_without_jobs: set[int] = set()
         self._configuration, self._source, self._is_stored, self._store = configuration, source, is_stored, store
         self._workers: defaultdict[Configuration, set[Identity]] = defaultdict(set)
@@ -58,7 +60,7 @@ class ConfigurationGuard:
 
     def create_greeting(self) -> bytes:
         return msgspec.msgpack.encode(
-            _Greeting(self._configuration, self._is_stored, self._has_jobs, self._minimum_group_size)
+            _Greeting(self._configuration, self._is_stored, self._has_jobs, self._has_shares, self._minimum_group_size)
         )
 
     def check_greeting(self, peer: Identity, data: bytes) -> None:
@@ -84,7 +86,7 @@ class ConfigurationGuard:
                 threading.Thread(target=self._store, daemon=True).start()  # The disk may hang.
         if differences:
             raise RefusedError(differences)
-        if self._is_coordinator and peer.role == "worker" and not self._is_stored:
+        if self._is_coordinator and peer.role == "worker" and not (self._is_stored or greeting.has_shares):
             self._check_position(int(peer.name))
 
     def _is_group_size_proven(self) -> bool:
@@ -95,9 +97,10 @@ class ConfigurationGuard:
         return self._minimum_group_size >= size or max(counts.values(), default=0) >= quorum
 
     def _check_position(self, worker_index: int) -> None:
-        """A spare can get any position."""
+        """A spare can get any position. A member's is highest if all groups had `_minimum_group_size` workers."""
         size, group_count = self._configuration.group_size, self._configuration.group_count
-        position = worker_index % size if worker_index < group_count * size else size - 1
+        group_index = worker_index // size
+        position = worker_index - group_index * self._minimum_group_size if group_index < group_count else size - 1
         if position >= self._minimum_group_size:
             raise RefusedError(
                 f"worker {worker_index} has no share of an earlier release, and may not connect until the last worker "
