@@ -20,7 +20,7 @@ def create_cluster(group_size, budget_mebibytes):
         fault_threshold=group_size // 10,
         group_size=group_size,
         group_count=1,
-        worker_addresses=(),
+        worker_addresses=tuple(f"worker-{index}:1" for index in range(group_size)),
         coordinator_addresses=(),
         worker_memory_budget_bytes=budget_mebibytes * 2**20,
     )
