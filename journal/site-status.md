@@ -81,6 +81,9 @@ So each result now records the time until its first run, and the first pass is t
 The first misses 15%: its masked passes took 0.92 of the time of the others, more than their bytes predict. The last passes of these small jobs are
 shorter than predicted. That is the +18% of the second job, and it was at most 7 s in any run. No job of production size has been measured.
 
+Omitting that prologue is right only if later batches start early. In a simulated job in which they did not, the first pass counted as 4.5 s and the later ones as 5.5 to 6.2 s.
+The lower median of two samples took the first, and the estimate was up to 15.2% too low. The first pass is now a sample only until there is another, and the largest error there is 10%.
+
 A first version extrapolated a running update without limit. A job that paused in the first update that a restarted coordinator saw was then predicted to need 8 hours for 500 iterations of 0.3 s.
 
 ## `cluster check`, tried as an operator

@@ -64,7 +64,7 @@ class Forecast:
         else:
             is_sample = sum(each.row_count for each in timed) >= MINIMUM_SAMPLE_FRACTION * self._row_count
         previous, needs_totals = self._passes.get(index - 1), index < self._iteration_count
-        # The first prologue also starts the engines and builds the circuits. Those of later passes overlap an update.
+        # The first prologue also starts the engines and builds the circuits.
         first_start_time = min((each.started_at + each.prologue_seconds for each in timed), default=self._sealed_at)
         updates = [
             each for each in results if each.key.kind in ("update", "scatter") and not each.key.is_partial_update
@@ -88,6 +88,8 @@ class Forecast:
         samples = [each for each in passes if each.is_sample and not each.remaining_fraction]
         if not (samples := samples or [each for each in passes if each.is_sample]):
             return None
+        # The first pass is timed without its prologue, which an update hides only if later batches start early.
+        samples = [each for each in samples if each is not self._passes.get(0)] or samples
         rates = [(each.end_time - each.start_time) / each.cost for each in samples]
         update_durations = [each.update_end_time - each.end_time for each in passes if each.update_end_time]
         index, latest = max(self._passes.items())
