@@ -1,11 +1,12 @@
 # A tournament whose minima stay in F_p
 
-**State:** built with shared masks, exact and rank-tested. It is off by default, because its masks take twice the disk budget.
+**State:** a job that the inventory's uplinks limit gets this tournament, with *leader masks*. All other jobs keep the binary one. The form with *shared masks*
+lost everywhere. It is still in the source with its rank tests, and no job uses it.
 
 ## Problem and roofline
 
 No operator may run more than T workers of a group, so the main job has at least ten sites, and nine tenths of its traffic crosses their uplinks.
-At 10 Gbit/s per site, each kB per row-pass costs 0.27 h of a full link. The measured 15.3 kB with stored masks take 4.1 h. The targets are 3.6 h at
+At 10 Gbit/s per site, each kB per row-pass costs 0.27 h of a full link. The measured 15.3 kB with value masks take 4.1 h. The targets are 3.6 h at
 0.9 of the link, 11.5 kB on the wire, 100 GB of masks per worker, and 12 h of preparation.
 
 Per row, an F_p element costs 22.9 B as a reply and 20.6 B as a dealing. A bit costs 0.72 B and 0.64 B, and a gate 1.48 B with its pads. The binary
@@ -13,105 +14,130 @@ tournament pays per bit for a dealing, a subtraction, a comparison and a selecti
 
 | Part, by formula | Bytes per comparison | Per row-pass |
 |---|--:|--:|
-| Open `m`, with its pad | 26.6 | 1,680 |
+| Open `m`. A shared mask needs a fresh pad, for 3.7 B more. | 22.9 | 1,440 |
 | Deal 39 bits | 25.1 | 1,580 |
 | 38 gates | 56.1 | 3,530 |
-| Open the flipped sign, and deal `s m` and `s` | 42.0 | 2,610 |
+| Open the flipped sign, and deal two elements | 42.0 | 2,610 |
 | Label bits, their conversion, and the sums | | about 1,950 |
 
 ## Counted costs
 
-`python -m experiments.tournament_costs`, in the patch, counts the payload of the workers' programs: n = 150, T = S = 15, k = 64, d = 32, 16 bits, and
-120 slices of one mask each. Four periods of the rotation code give the 14.8 kB that `plan` has for 12 GiB. Smaller batches have fewer periods.
+`python -m experiments.tournament_costs` counts the payload of the workers' programs: n = 150, T = 15, k = 64, d = 32, 16 bits, and slices of four periods of the
+rotation code, as at 12 GiB. The price is `ROUND_TRIP_PRICE_BYTES` in `mpc/masks/comparisons.py`, from which each round chooses its comparator.
 
-| Tournament | Bytes per row-pass, 4 periods | Hops | Bytes, 1 period | Hops |
-|---|--:|--:|--:|--:|
-| Binary | 14,843 | 278 | 15,398 | 220 |
-| F_p, ripple comparators: price 0 | 11,371 | 609 | 11,635 | 529 |
-| F_p, price 2**10 | 11,404 | 417 | 11,780 | 221 |
-| **F_p, price 2**11** | **11,447** | **359** | 11,860 | 199 |
-| F_p, price 2**12 | 11,534 | 301 | 11,930 | 189 |
-| F_p, price 2**15, that of the other circuits | 11,733 | 265 | 12,071 | 181 |
+| Masks | Bytes per row-pass | With S = 23 | With one period | Hops | Preparation, bytes | With S = 23 | GB per worker | With S = 23 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Value | 14,843 | 16,280 | 15,398 | 278 | 22,436 | 25,548 | 93 | 106 |
+| Shared | 11,447 | 12,545 | 11,860 | 359 | 35,318 | 40,037 | 204 | 221 |
+| Leader, ripple: price 0 | 11,113 | 12,127 | 11,373 | 611 | 37,480 | 42,450 | 84 | 88 |
+| **Leader, price 2**11** | **11,188** | 12,213 | 11,599 | 361 | 37,480 | 42,450 | 84 | 88 |
+| Leader, price 2**15 | 11,473 | 12,529 | 11,808 | 267 | 37,480 | 42,450 | 84 | 88 |
 
-| With 4 periods | Binary | F_p, shared masks |
+For the whole job, with its last pass, updates, frames and partly filled objects, `plan` gives 11,119 B, 38,466 B and 86 GB; with S = 23, 12,147 B, 43,225 B and 90 GB.
+The full-size run of value masks sent 3.4% more than counted. That **predicts** 11.5 kB, with no margin. The preparation is predicted at 10.4 h of a full link, or 11.5 h at
+0.9 of it. With S = 23 it is 11.7 h and 13.0 h, which misses the target. Nothing was run at full size.
+
+## Measurements
+
+### Real processes
+
+`experiments/mask_forms/compare.sh` on an idle machine: 10 sites of 2 workers, T = 2, S = 3, 30 ms, 16 Mbit/s per site, 36,000 rows, k = 64, d = 32 and two passes.
+Six clusters ran at once, on 5 cores each, at under 40% of their CPU. All finished jobs were verified. The preparation had no cap.
+
+| Fault | Version | Seal to end, s | Bytes per row-pass | Uplinks used | Preparation, s and bytes | MB per worker |
+|---|---|--:|--:|--:|--:|--:|
+| 5% paused | 1244745 with masks | 153; 161; 172 | 26,000 to 33,000 | 0.64 to 0.72 | 17; 14,900 to 16,200 | 10.2 |
+| | Leader masks | 89; 90; 97 | 13,100 to 13,600 | 0.53 to 0.55 | 40; 43,100 | 11.5 |
+| A site cut off too | 1244745 with masks | Unfinished 200 s after the upload began | | | | |
+| | Leader masks | 115; 118; 119 | 12,500 to 14,100 | 0.43 to 0.49 | 42; 43,100 | 11.5 |
+
+That is 1.8 times the rate, and at least 1.58. It includes the [scheduling of saturated links](site-rates.md), which removed most of the release's repeated runs. The uplinks
+are far from full, because a site has only about 3 runs at this scale.
+
+An earlier series at 40 Mbit/s and 40,000 rows separates the parts. Its timeout was too short, so only one of three rounds with 5% paused finished for most forms, and none with a site down.
+
+| Version | Seal to end, s | Bytes per row-pass |
 |---|--:|--:|
-| Preparation, bytes per row-pass | 22,436 | 35,318 |
-| Masks per worker, GB | 93 | **204** |
-| Memory of a batch, MiB | 1,518 | 1,992 |
-| Memory of a preparation of 120 masks, MiB | 2,186 | 4,117 |
+| 1244745 | 69; 72 | 20,100; 21,600 |
+| Value masks | 63; 67 | 18,500; 19,700 |
+| Shared masks | 52 | 14,100 |
+| Leader masks | 53 | 13,500 |
+| Leader masks, price 2**15 | 52 | 13,200 |
+| Leader masks, ripple | Unfinished | |
 
-The price is `ROUND_TRIP_PRICE_BYTES` in `mpc/masks/comparisons.py`; each round chooses its comparator from it. The default is the highest one below
-11.5 kB. It is not timed. A comparator that scans runs of bits from the top needs only about one more gate per run, so depth is cheaper than the first
-estimate of 0.7 kB for the last four rounds: all six rounds are shallow for 0.36 kB.
+### The queueing model
 
-**Predictions:** the full-size run had 3.4% more on the wire than counted. That would give 11.8 kB, which misses the target, and 3.5 h at 0.9 of the
-link, which meets it. The preparation would take 9.8 h of a full link.
+`python -m experiments.tournament_model` runs the production agreement and step sizes for 150 workers on ten sites with 10 Gbit/s and 30 ms. These are **predictions** of one
+pass in seconds, from one seed, with 15 of 300 workers paused for 5 s at a time. The window allows about 680 s. With a site down, a stalled group leaves its uplinks to the other.
 
-**No speed was measured.** One comparison on 32 cores, with 30 workers, T = S = 3 and 2,000,000 rows, exceeded its timeout of 70 s in all three runs of both
-tournaments. So the CPU cost is unknown, and no job with these masks has finished on real processes.
+| Case | Value | Shared | Leader | Ripple | Price 2**15 |
+|---|--:|--:|--:|--:|--:|
+| S = 15 | 721 | 577 | **552** | 576 | 565 |
+| S = 15, pauses of 60 s | 793 | 631 | 629 | | |
+| S = 23 | 802 | 618 | **607** | | |
+| S = 23, a site down | 646 | 568 | 552 | 618 | 531 |
+| S = 23, a site lost after 100 s | 699 | 577 | 576 | | |
+| The same with pauses of 30 s | 1,048 | 882 | **880** | | |
+| S = 23, a site at a tenth | 916 | 768 | **728** | | |
+
+With leader masks and S = 15, the uplinks are 0.93 full, and 1,124 slices take 1,133 runs. No batch ran out of spare leaders. The last two cases miss the window with every form.
+I expected shared masks to win under faults. They did not, because a further run costs a saturated link about as much as waiting does.
+
+### Where CPU is the limit
+
+`benchmarks/local_work.py --rows 15600000`, extended to these forms, gave one worker's CPU seconds for a batch, without the transport.
+
+| Machine | Value | Shared | Leader |
+|---|--:|--:|--:|
+| Beside 27 other processes on 32 cores; best of 3 | 8.1 | 8.6 | 9.8 |
+| Overloaded; one run | 9.0 | 10.4 | 13.7 |
+
+Leader masks add the combination of the tables and their checks, and the leader's work on its corrections. The transport saves a quarter of its bytes, which is less.
+So `planning/mask_choice.py` takes them only below 80 MB/s per engine, where the slower of these figures still wins. A cluster without listed uplinks is unchanged.
+
+## Design of leader masks
+
+| Question | Choice and reason |
+|---|---|
+| Corrections for the bits, or for the value? | The first design stored the XOR of the bit pads and a code word, 21 B per comparison. It had to fold them into the ripple's reshares, and had no shallow form. Now the pads *are* the word, and one offset in F_p aligns `a b` with it. That takes 14 B, and any comparator works. It costs the preparation one subtraction, 12%. |
+| How does the flip become a bit? | It is added to the word's top bit, so the preparation needs no second conversion. The batch opens the last gate's product instead of resharing it, and the leader adds its own top bit. |
+| The pad of `m` | A mask has one run, so the pad is stored too: a table of degree 80, times the polynomial that is zero at the slots. It saves 260 B. |
+| Which leaders hold a mask? | A worker stores the object only if its own run has finished. The inventories then need no further bitmap, and any quorum has enough leaders. |
+| Spare leaders | 128 slices for 150 leaders. With 120, the preparation would take 12.3 h at 0.9 of the link. |
+| Combine the tables per run, or per batch? | Per batch, so the existing checks of stored shares apply. Per run would save at most half of their memory. A masked batch needs 2.8 GB, against 3.1 GB without masks. |
+| Objects | One period each, so a preparation needs 1.1 GB. A batch consumes whole objects, so all batches but the last are full: 36 objects per pass, where equal batches would need 40. |
+| Lanes | Batches for 8 lanes have one period, and send 4% more. A job is sized for no more lanes than its uplinks need. |
 
 ## Evidence
 
 | Claim | Check |
 |---|---|
-| Exact | 2 to 64 values of 1 to 55 bits, with ties and extremes, both comparators, pauses, lost frames, and the rotation code at 53 bits. Whole jobs in the simulation, also with S crashes. |
-| Exact at full width | One run on the in-memory network with 150 workers, T = S = 15, k = 64, d = 32, 16 bits and one block: labels and totals equal plain Lloyd. It used the 0/1 code. Its 182,778,706 bytes are within 44 of the count. |
-| The error bound | Coordinates with extreme truncation errors and carries, for both codes and both signs |
-| Corruption | The campaign has both new kinds of task. The checksum of retained slots, and the checks of new and of stored factors, are each shown to be necessary. |
-| Shared masks, both fields | No leak in whole tournaments with two runs of a slice, two slots, or T = 2 leaders. Leaks without the pad of `m`, without the gates' pads, with one pad for two runs, without the flip, and with one mask for two rounds. |
-| Their preparation | No leak of the flip, of `b`, or in the binary messages. Leaks with T + 1 workers, and with a known output of the code. |
-| Leader masks, both fields | No leak to T = 2 leaders, or an anchor and a leader, beside an honest leader whose pads depend on theirs. Leaks if an anchor leads with its own set, if the code has dimension T - 1, and if one further leader's openings become known. |
+| Exact | 2 to 64 values up to the widest, with ties and extremes, both comparators, pauses, lost frames, and the rotation code at 50 bits. Whole jobs in the simulation, and on real processes with engines. |
+| The error bound | Coordinates with extreme truncation errors and carries, for both codes |
+| Corruption | The campaign has the preparation and the batch. The checks of retained values, of new and of stored corrections, and of the combined pads are each shown to be necessary. |
+| The stored epoch | No leak to T = 2 leaders beside an honest one with dependent pads, or to an anchor and a leader. Leaks if an anchor uses its own set, and if one further leader's openings become known. It is linear, so this is a proof for those sizes. |
+| A preparation and a later batch together | No leak to their leader in either field. Leaks without the pad of `m` or of the top bit, and with a `v` of degree D. |
 
-The comparison multiplies its masks, so a plain rank test does not apply. The tests fix the slots that leaders open, derive the only masks that give them
+The comparison multiplies its masks, so a plain rank test does not apply. The tests fix the slots that a leader opens, derive the only masks that give them
 from each set of secrets, and compare the spans of the views. Gates are not linear either, so equal spans are evidence there and no proof. The proof is by
-steps: each is a reshare or a padded opening, which is private for any input polynomials. The tests use 3 to 5 workers, and words of 3 to 5 bits.
+steps: for given values, `(a, b, v, w)` and the five decoded values determine each other, and every other step is a reshare. The joint tests have T = 1 and words of 4 bits.
+In GF(2^8) they omit the checks of shares, whose pads were most of the rank and so of the time.
 
-The test of leader masks runs on the workers' own leaders and followers, but makes the pads itself. It has one comparison per leader, prepares and uses a mask
-in the same run, and deals the bit corrections by themselves. So stored epochs, and corrections that are folded into reshares, are still untested.
-
-Every test that the patch adds passed once, in separate runs before the last edits and the rebase. The two audits of a preparation's binary messages ran as
-direct calls of their functions. **The existing tests were not run with the patch**, except one case of `test_slice_checks.py`, although it changes the openings of
-slices and the storage of all masks. Nor was the test of the documented conditions. Strict mypy passed.
-
-## Decisions, and what failed
+## What failed, or was not built
 
 | Option | Result |
 |---|---|
-| Fold the leader's bits into the ripple's reshares | Unnecessary with shared masks. The comparator is an ordinary circuit on dealt bits, with all checks of its wires. The leader keeps only `m`, under a checksum. |
-| Open the last gate instead of resharing it | Would save 93 B and 5 round trips. It needs dealings in two fields in one exchange. Not built. |
-| A pad `Z q` for `m`, with `Z` zero at the slots | Would save about 125 B against a pad less its map. But only mapped pads are checked in an epoch, so a zeroed weight would go unnoticed. It needs its own check. Not built. |
-| Convert the flip with a label mask | About 320 B per comparison, against about 180 B with a square root |
-| Keep today's value masks, and reshare the difference and the sign | No more disk, but about 4.5 kB more, which exceeds the gain |
-| Shared masks in 100 GB | Not found. The bits alone take 76 GB, and the flip 61 GB. Seeds could shorten only `b`, by 45%. |
-| E = 0 | Refused. Without syndromes, one wrong answer would make two runs open different minima under one mask. |
-| A control that omits the pad of the sign's opening | It failed, probably because it also changed the result, and was removed. That opening has degree D, so T shares and the slots determine it anyway. |
-| A test that a preparation's binary messages tell its leader nothing | It reported 24 dimensions: the 2 bits of 12 flips' masked words, which the leader decodes in F_p and deals itself. With that word constant it reports 0, as it does for a follower. Its control with two followers was too slow with the circuits, and omits them. |
+| Shared masks in 100 GB | Not found. The bits alone take 76 GB, and the flip 61 GB. Compact forms that the leader unpacks would add 2.3 kB. |
+| Keep value masks, and reshare the difference and the sign | No more disk, but about 4.5 kB more, which exceeds the gain |
+| Stored products of the label masks' bits | About 210 B less, for 10 GB more. With S = 23 that would reach the disk budget. Not built. |
+| Store the gates' pads too | About 290 B less, for 12 GB more. The pads' layout would have to be known before the batches are. Not built. |
+| Send the public sign of a shared mask once per site | About 1 kB less on the uplinks, through relays that can pause. A leader mask's sign is not public. |
+| E = 0 | Refused. It would need two computations with separate leaders. |
 | A zero `a` | Its probability is 2**-61, but a night has 8e11 comparisons. The leader abandons the preparation. |
+| Delete value masks or their compact form | They still win where CPU is the limit, with E = 0, with wide scores, with under about 10 h of preparation, and on small disks. |
 
-## Design of the remaining work
+## Limits
 
-### Leader masks
-
-Only they can meet 100 GB. An object is one stored epoch of the pad code: uniform degree-D `a` and `b`, and embedded bit pads. Each leader also stores 21 B
-per comparison that no other worker may ever have: `sqrt(a * a)`, and the differences between its pads and one output of the conversion code.
-`tests/privacy/test_leader_masks.py` has the formulas.
-
-- A preparation is a slice whose run is the mask: the leader's retained slots become part of its object, with their checksum.
-- A run loads its mask by leader and epoch, not by slice. A takeover uses the new leader's own mask, so no two runs share one, and E = 0 might be allowed.
-- The arbiter may choose only leaders that hold their corrections. The inventory must give it those as a bitmap per object. Corrections are never repaired.
-- A batch needs spare masks for takeovers and absent leaders. When none is left, the attempt fails, and the next takes other objects.
-- The ripple must fold the corrections into its reshares, or dealing them adds 1.6 kB. That needs an affine `translate` with its own digest check. **The shallow
-  comparator has no such form yet**: its gates need both the masked bit and the mask's bit.
-
-Predicted, with label masks: 90 GB with corrections for the 120 planned leaders, and 103 GB for all 150. A correction needs only its top 6 bytes, which gives 96 GB.
-Spare masks also raise the preparation's traffic by up to a quarter.
-
-## Next steps, in order
-
-1. Apply the patch, and run all tests. Then time the prices 0, 2**11 and 2**15 against the binary tournament with capped uplinks, 30 ms, pauses and a lost site. Count the wire.
-2. Size batches and preparations by the masks' own memory. Both are planned from the binary tournament's.
-3. Build leader masks, with rank tests of stored epochs and of folded corrections, and time them against shared ones.
-4. Save the last 3% on the wire: the two options above; stored one-hot masks for the label's digits, about 210 B by formula; seeds for remote followers first.
-5. Choose the tournament from the inventory's uplinks and the mask budget, delete the switch, and give `plan` the same choice.
-6. Shorten the patch's tests before they enter CI. Its rank tests take about 11 minutes of one core.
-7. Delete whatever no longer wins: probably value masks and their compact form, except for E = 0.
+- A preparation waits 45 s for a silent worker after the others have finished. Under longer pauses its objects lack those workers, and are replaced if more than S / 3 do.
+- A batch whose spare leaders were used for pauses is repeated without masks if it then loses a leader.
+- A job chooses its form once. `plan` assumes that the cutoff leaves enough time.
