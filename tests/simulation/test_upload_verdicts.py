@@ -127,8 +127,8 @@ def measure_refusal_seconds(group_size, seed=1):
         cluster.log_event = record_event
         cluster.scheduler.call_at(1, injector.start_rotation, 5.0)
 
-    # An earlier seal would race with the inconsistent upload, which is complete after 5.6 to 6.1 s.
-    scenario, refusal_times = replace(draw_scenario(50_073), seal_seconds=8.0), []
+    # An earlier seal would race with the inconsistent upload, which is complete after about 5.6 s.
+    scenario, refusal_times = replace(draw_scenario(50_073), seal_seconds=6.0), []
     uploads = replace(scenario.uploads[0], defect=None), replace(scenario.uploads[1], start_seconds=2.0)
     cluster = structs.replace(scenario.cluster, group_size=group_size)
     run_scenario(
