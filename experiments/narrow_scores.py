@@ -12,7 +12,8 @@ from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.reference import Reference
 from coded_kmeans.planning.sizing import predict_batch_cost, predict_validation_cost
 from experiments import tournament_costs
-from experiments.tournament_costs import GROUP, PARAMETERS
+from experiments.tournament_costs import MAIN_GROUP as GROUP
+from experiments.tournament_costs import PARAMETERS
 
 UPPER_BOUNDS = {
     "32 equal": (1.0,) * 32,

@@ -19,7 +19,8 @@ from coded_kmeans.mpc.masks.format import MaskFormat, count_leader_slices
 from coded_kmeans.mpc.slices.agreement import count_epoch_slices
 from coded_kmeans.planning.programs import build_program
 
-GROUPS = GroupParameters(150, 15, 15, 2), GroupParameters(150, 15, 23, 2)
+MAIN_GROUP = GroupParameters(150, 15, 15, 2)
+GROUPS = MAIN_GROUP, GroupParameters(150, 15, 23, 2)
 PARAMETERS = JobParameters(
     cluster_count=64, iteration_count=20, precision_bits=16, lower_bounds=(0.0,) * 32, upper_bounds=(1.0,) * 32
 )
