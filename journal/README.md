@@ -151,4 +151,5 @@ Each file records one design decision: the problem, the options with their figur
 - [operator-check-of-recovery.md](operator-check-of-recovery.md): An operator's check of the audit log, etcd, replacements and the stored configuration
 - [reproduction-scripts.md](reproduction-scripts.md): The original reproduction scripts on 0.4.0, and their adapted copies
 - [upgrade-test.md](upgrade-test.md): Opening an archive that an earlier release wrote
+- [upgrade-checks.md](upgrade-checks.md): Real upgrades with edited groups, absent workers and stale etcd members
 - [test-scheduling.md](test-scheduling.md): The wall time of the test suite

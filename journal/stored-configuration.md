@@ -67,6 +67,11 @@ That refusal did not cover several groups. With two groups raised from 6 to 7, o
 so the added worker 12 has the proven position 5 and the point 6. In the simulation, the repair gave it the rows. A worker without shares is therefore admitted only if its index
 would be in its group at the lowest size that is still possible. A worker with shares is always admitted, so unchanged groups keep their quorums without their last workers.
 
+An independent test found a third way, on real processes. A quorum of *any* group without jobs counted as the proof that no share depends on the size. If the edit also adds a group,
+that group is such a quorum. The records contradict the group count unless every job is open and has no initial centers, as a first job with k-means++ is. With 6 workers
+of 0.4.0 started as two groups of 7, worker 6 got the rows. Now only group 0 gives that proof, since it contains the earlier group 0 at any greater size. If the added workers alone are
+its quorum, then S is at least the earlier size, and a repair needs more senders than have a share. [Upgrade checks](upgrade-checks.md) lists the other edits that were tried.
+
 ## Numbered configurations
 
 A file has a list of configurations, each with a `number`, and the last one is in effect. The handshake and the snapshot carry that number. Today it is

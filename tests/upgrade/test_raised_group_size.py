@@ -65,6 +65,19 @@ def test_worker_that_is_added_to_the_second_group_receives_rows_only_without_the
         assert any(rows[:4, 0].astype(np.uint64).tobytes() in content for rows in ROWS.values()) != has_guard
 
 
+def test_added_group_without_jobs_does_not_prove_the_size():
+    """An open job without initial centers is the only one whose record lacks the group count."""
+    with start_recovery_cluster(spare_count=8) as cluster:
+        raised_config = msgspec.structs.replace(cluster.config, group_size=7, group_count=2)
+        cluster.create_job(initial_centers="k-means++", cluster_count=2, feature_count=2)
+        cluster.advance_time(5)
+        for index, disk in enumerate(cluster.disks):
+            for name in [name for name in disk.objects if index >= 6 or "generation-" in name]:
+                del disk.objects[name]  # The fence of a cluster with spares would contradict the edit.
+        cluster.config = raised_config
+        assert list_admitted_workers(cluster, range(14)) & {6, 12, 13} == set()
+
+
 def test_unchanged_groups_keep_their_quorums_without_their_last_workers():
     with start_recovery_cluster(group_count=3) as cluster:
         cluster.create_job()

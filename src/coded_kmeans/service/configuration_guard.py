@@ -11,7 +11,7 @@ prove the size, no process stores it, and a coordinator refuses each worker whos
 
 import asyncio
 import threading
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Coroutine
 from typing import Any
 
@@ -90,11 +90,10 @@ class ConfigurationGuard:
             self._check_position(int(peer.name))
 
     def _is_group_size_proven(self) -> bool:
-        """A quorum of one group without any job proves that no share depends on the size."""
-        size, group_count = self._configuration.group_size, self._configuration.group_count
-        counts = Counter(index // size for index in self._workers_without_jobs if index < group_count * size)
-        quorum = size - self._configuration.fault_threshold
-        return self._minimum_group_size >= size or max(counts.values(), default=0) >= quorum
+        """A quorum of group 0 without any job proves that no share depends on the size. A later group may be new."""
+        size = self._configuration.group_size
+        empty_count = sum(index < size for index in self._workers_without_jobs)
+        return self._minimum_group_size >= size or empty_count >= size - self._configuration.fault_threshold
 
     def _check_position(self, worker_index: int) -> None:
         """A spare can get any position. A member's is highest if all groups had `_minimum_group_size` workers."""
