@@ -10,6 +10,7 @@ from typing import Annotated, Any, Literal, Self, TypeVar
 import msgspec
 
 from coded_kmeans.api.holder_minimums import HolderCount, HolderMinimums, ReleaseSize
+from coded_kmeans.api.shapes import Shape
 from coded_kmeans.api.sites import Site
 from coded_kmeans.coding.group import GroupParameters, choose_groups
 from coded_kmeans.errors import InvalidInputError
@@ -19,6 +20,17 @@ from coded_kmeans.net.interface import MAXIMUM_LANE
 DEFAULT_MEMORY_BUDGET_BYTES = 5 * 2**30
 NEGLIGIBLE_MEMORY_BYTES = 16 * 2**20
 """Less than the interpreter needs. Smaller batches would save nothing, and cost more attempts."""
+RECONFIGURATION_FIELDS = (
+    "configuration_number",
+    "shape_number",
+    "shapes",
+    "target_shape",
+    "added_worker_count",
+    "retired_workers",
+    "retired_coordinators",
+    "signature",
+)
+"""The fields of `ClusterConfig` that only `cluster reconfigure` writes."""
 
 
 class Config(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -41,7 +53,7 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
     fault_threshold: int
     group_size: int
     group_count: int
-    """Initially group `g` is workers `g * group_size` to `(g + 1) * group_size - 1`; the rest are spares."""
+    """In shape 0, group `g` starts as workers `g * group_size` to `(g + 1) * group_size - 1`; the rest are spares."""
     worker_addresses: tuple[str, ...]
     coordinator_addresses: tuple[str, ...]
     worker_memory_budget_bytes: int = DEFAULT_MEMORY_BUDGET_BYTES
@@ -58,6 +70,88 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
     """
     sites: tuple[Site, ...] = ()
     """Empty for a single machine, and for a cluster that a release before 0.5.0 created. No share depends on them."""
+    configuration_number: int = 0
+    """Increases with each change by `cluster reconfigure`, which also writes all further fields."""
+    shape_number: int = 0
+    """That of the shape which the thresholds, `group_size` and `group_count` describe."""
+    shapes: tuple[Shape, ...] = ()
+    """Every shape that has been in effect, oldest first. Empty until a configuration has a target."""
+    target_shape: Shape | None = None
+    """The shape that the retained results are being transferred to. No job is created or retried meanwhile."""
+    added_worker_count: int = 0
+    """The last entries of `worker_addresses` that `cluster init` did not write."""
+    retired_workers: tuple[int, ...] = ()
+    retired_coordinators: tuple[int, ...] = ()
+    """A retired process keeps its index and its entry in the addresses, which another process may use."""
+    signature: str = ""
+    """Of the cluster's CA, in hexadecimal. Empty in configuration 0."""
+
+    @property
+    def shape(self) -> Shape:
+        if self.shapes:
+            return self._find_shape(self.shape_number)
+        size = self.group_size
+        groups = tuple(tuple(range(index * size, (index + 1) * size)) for index in range(self.group_count))
+        return Shape(
+            number=0, privacy_threshold=self.privacy_threshold, fault_threshold=self.fault_threshold, groups=groups
+        )
+
+    def _find_shape(self, configuration_number: int) -> Shape:
+        if self.target_shape and self.target_shape.number == configuration_number:
+            return self.target_shape
+        return next(each for each in reversed(self.shapes) if each.number <= configuration_number)
+
+    def select_shape(self, configuration_number: int) -> Self:
+        """Return this cluster with the thresholds and groups of a job of that configuration, or of that shape."""
+        if not self.shapes or (shape := self._find_shape(configuration_number)).number == self.shape_number:
+            return self
+        return msgspec.structs.replace(
+            self,
+            shape_number=shape.number,
+            privacy_threshold=shape.privacy_threshold,
+            fault_threshold=shape.fault_threshold,
+            group_size=shape.group_size,
+            group_count=shape.group_count,
+        )
+
+    def create_successor(self, **changes: Any) -> Self:
+        """Return the next configuration, without a signature."""
+        number = self.configuration_number + 1
+        return msgspec.structs.replace(self, configuration_number=number, signature="", **changes)
+
+    def add_workers(self, addresses: Sequence[str], operators: Sequence[str] = ()) -> Self:
+        """Return the next configuration, in which these workers are spares."""
+        return self.create_successor(
+            worker_addresses=(*self.worker_addresses, *addresses),
+            worker_operators=(*self.worker_operators, *operators),
+            added_worker_count=self.added_worker_count + len(addresses),
+        )
+
+    def add_target(self, privacy_threshold: int, fault_threshold: int, groups: Sequence[Sequence[int]]) -> Self:
+        """Return the next configuration, which transfers the retained results to this shape."""
+        target = Shape(
+            number=self.configuration_number + 1,
+            privacy_threshold=privacy_threshold,
+            fault_threshold=fault_threshold,
+            groups=tuple(map(tuple, groups)),
+        )
+        return self.create_successor(shapes=self.shapes or (self.shape,), target_shape=target)
+
+    def apply_target(self) -> Self:
+        """Return the next configuration, in which `target_shape` is in effect."""
+        assert self.target_shape is not None
+        target = self.target_shape
+        return self.create_successor(shapes=(*self.shapes, target), target_shape=None).select_shape(target.number)
+
+    @property
+    def worker_indexes(self) -> list[int]:
+        """Of the workers that are not retired."""
+        return sorted(set(range(len(self.worker_addresses))).difference(self.retired_workers))
+
+    @property
+    def coordinator_indexes(self) -> list[int]:
+        """Of the coordinators that are not retired."""
+        return sorted(set(range(len(self.coordinator_addresses))).difference(self.retired_coordinators))
 
     @property
     def group(self) -> GroupParameters:
@@ -99,8 +193,8 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
 
     def create_mask_budget(self, worker_index: int) -> Callable[[int], int]:
         """Return a worker's budget for masks as a function of its free disk. Workers of one host share the default."""
-        hosts = [address.rpartition(":")[0] for address in self.worker_addresses]
-        divisor, limit = 2 * hosts.count(hosts[worker_index]), self.mask_storage_bytes
+        hosts = {each: self.worker_addresses[each].rpartition(":")[0] for each in {worker_index, *self.worker_indexes}}
+        divisor, limit = 2 * list(hosts.values()).count(hosts[worker_index]), self.mask_storage_bytes
         return lambda free_bytes: free_bytes // divisor if limit is None else min(limit, free_bytes * 9 // 10)
 
     def validate(self) -> None:
@@ -109,14 +203,16 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
                 "group_count and worker_memory_budget_bytes must be at least 1, "
                 f"got {self.group_count} and {self.worker_memory_budget_bytes}"
             )
-        worker_count, addresses = len(self.worker_addresses), self.worker_addresses + self.coordinator_addresses
+        worker_count = len(self.worker_addresses)
+        addresses = [self.worker_addresses[index] for index in self.worker_indexes]
+        addresses += [self.coordinator_addresses[index] for index in self.coordinator_indexes]
         choose_groups(worker_count, self.privacy_threshold, self.fault_threshold, self.group_size)
         if worker_count < self.group_count * self.group_size:
             raise InvalidInputError(
                 f"group_count {self.group_count} and group_size {self.group_size} need "
                 f"{self.group_count * self.group_size} worker_addresses, got {worker_count}"
             )
-        if not self.coordinator_addresses:
+        if not self.coordinator_indexes:
             raise InvalidInputError("coordinator_addresses must not be empty")
         for address, count in Counter(addresses).items():
             parse_address(address)
@@ -129,9 +225,13 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
             raise InvalidInputError(
                 f"worker_operators must have 0 or {worker_count} entries, got {len(self.worker_operators)}"
             )
-        for start in range(0, self.group_count * self.group_size, self.group_size):
+        for members in self.shape.groups:
             # A file of release 0.2.0 may spell one operator in two ways. It must load, for the replacement of a worker.
-            self.check_members(range(start, start + self.group_size), normalize=str)
+            self.check_members(members, normalize=str)
+        if target := self.target_shape:
+            choose_groups(worker_count, target.privacy_threshold, target.fault_threshold, target.group_size)
+            for members in target.groups:
+                self.select_shape(target.number).check_members(members)
 
     def check_members(
         self, worker_indexes: Sequence[int], normalize: Callable[[str], str] = normalize_operator

@@ -29,7 +29,7 @@ CLUSTER_SCOPE = "cluster"
 """Takes the job id's position in the names of the records that outlast every job."""
 _RECORD_NAME_PATTERN = re.compile(
     r"[0-9a-f]{16}/(commit-\d+|job-\d+|manifest-[0-9a-f]{32}|staging-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{32})"
-    r"|cluster/(generation-\d+|ballot-\d+|placement-\d+|tombstone-[0-9a-f]{16}|revocation-[0-9a-f]{32}"
+    r"|cluster/(generation-\d+|ballot-\d+|placement--?\d+|tombstone-[0-9a-f]{16}|revocation-[0-9a-f]{32}"
     r"|readmission-\d+-[0-9a-f]{16})"
 )
 
@@ -150,6 +150,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The lanes at its creation. With `batch_block_limit`, it fixes the batches for which masks are prepared."""
     uses_leader_masks: bool = False
     """Whether its stored masks are leader masks, which also decide its batches."""
+    configuration_number: int = 0
+    """The configuration at its creation, which fixes its shape."""
 
     @property
     def start(self) -> StartKind:
@@ -183,7 +185,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         )
 
     def get_layout(self, cluster: ClusterConfig) -> ShareLayout:
-        return ShareLayout(cluster.get_group(self.surplus_count), self.parameters)
+        return ShareLayout(
+            cluster.select_shape(self.configuration_number).get_group(self.surplus_count), self.parameters
+        )
 
     @property
     def withdrawn_ids(self) -> set[str]:
@@ -351,8 +355,8 @@ def format_ballot_name(generation_number: int) -> str:
     return format_object_name(CLUSTER_SCOPE, "ballot", generation_number)
 
 
-def format_placement_name(spare_count: int) -> str:
-    return format_object_name(CLUSTER_SCOPE, "placement", spare_count)
+def format_placement_name(rank: int) -> str:
+    return format_object_name(CLUSTER_SCOPE, "placement", rank)
 
 
 def format_tombstone_name(job_id: str) -> str:

@@ -20,6 +20,7 @@ from typing import Any, TypedDict
 import msgspec
 
 from coded_kmeans.api.config import (
+    RECONFIGURATION_FIELDS,
     ClusterConfig,
     Config,
     CoordinatorConfig,
@@ -239,4 +240,5 @@ def _copy_file(path: Path, directory: Path) -> None:
 
 def _write_config(path: Path, config: Config) -> None:
     fields = msgspec.to_builtins(config, enc_hook=Path.as_posix)
+    fields = {name: value for name, value in fields.items() if value or name not in RECONFIGURATION_FIELDS}
     path.write_bytes(msgspec.toml.encode({name: value for name, value in fields.items() if value is not None}))

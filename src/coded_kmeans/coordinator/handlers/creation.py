@@ -151,6 +151,7 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
         window_seconds=request.window_seconds,
         surplus_count=layout.group.surplus_count,
         has_linear_checksums=layout.group.has_linear_checksums,
+        configuration_number=cluster.configuration_number,
     )
 
 

@@ -5,6 +5,8 @@ import secrets
 from collections import Counter
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from coded_kmeans.api.config import ClusterConfig, normalize_operator
 from coded_kmeans.api.messages import Revision
 from coded_kmeans.api.records import format_readmission_name
@@ -42,11 +44,14 @@ def assign_spare(
                 f"the operator of every available spare already has {cluster.privacy_threshold} current or former "
                 f"workers in group {group_index}, which is the privacy threshold"
             )
-    return Placement(
-        tuple(tuple(candidates[0] if each == worker_index else each for each in row) for row in placement.groups),
-        tuple(each for each in placement.spare_workers if each != candidates[0]),
-        (*placement.former_members, (group_index, worker_index)),
-        placement.groups[group_index],
+    return replace(
+        placement,
+        groups=tuple(
+            tuple(candidates[0] if each == worker_index else each for each in row) for row in placement.groups
+        ),
+        spare_workers=tuple(each for each in placement.spare_workers if each != candidates[0]),
+        former_members=(*placement.former_members, (group_index, worker_index)),
+        earlier_members=placement.groups[group_index],
     )
 
 

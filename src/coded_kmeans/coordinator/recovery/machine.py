@@ -203,7 +203,7 @@ def handle_event(
 
 
 def _is_fenced(state: State, current: Observation) -> bool:
-    return state.fencing >= Fencing.FENCED and current.generation.spare_count == len(current.placement.spare_workers)
+    return state.fencing >= Fencing.FENCED and current.generation.spare_count == current.placement.rank
 
 
 def _has_required_fences(state: State, goal: Goal, current: Observation) -> bool:
@@ -300,7 +300,7 @@ def add_fence(generation: Generation, placement: Placement, absent_workers: int,
         fence_count=generation.fence_count + 1,
         fence_id=fence_id,
         previous_fence_id=generation.fence_id,
-        spare_count=len(placement.spare_workers),
+        spare_count=placement.rank,
         has_placement_fences=True,
     )
 

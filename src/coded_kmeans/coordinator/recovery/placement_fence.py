@@ -19,10 +19,10 @@ def _locate_record(context: Context, name: str, record: object) -> int:
 
 def is_placement_fenced(context: Context, placement: Placement) -> bool:
     """Return whether the fence of the latest replacement in `placement` is complete, or was never required."""
-    generation, spare_count = context.view.generation, len(placement.spare_workers)
-    if not placement.earlier_members or generation.spare_count == spare_count:
+    generation = context.view.generation
+    if not placement.earlier_members or generation.spare_count == placement.rank:
         return True
-    copies = _locate_record(context, format_placement_name(spare_count), placement)
+    copies = _locate_record(context, format_placement_name(placement.rank), placement)
     if copies & ~build_mask(placement.earlier_members):
         return True
     # A reconciliation trusts a worker's copy only beside the generation.

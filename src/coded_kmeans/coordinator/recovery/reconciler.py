@@ -86,7 +86,7 @@ class Reconciler:
             if workers and parse_object_name(version.name)[1] == "placement":
                 if version not in self._placements:
                     data = await self._reader.fetch_record(version, workers)
-                    self._placements[version] = decode_record(data, Placement)
+                    self._placements[version] = decode_record(data, Placement).apply_configuration(context.cluster)
                 if context.contains_quorums(reporting, self._placements[version]):
                     return True
         return False

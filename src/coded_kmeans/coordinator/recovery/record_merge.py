@@ -64,7 +64,7 @@ class Votes:
 
     def get_latest_bitmaps(self, kind: str) -> dict[RecordVersion, int]:
         """Return the workers whose latest record of `kind` each version is, starting with the latest version."""
-        bitmaps, seen, sign = {}, 0, 1 if kind == "placement" else -1  # A placement's suffix is its spare count.
+        bitmaps, seen, sign = {}, 0, 1 if kind == "placement" else -1  # A placement's suffix is its rank.
         for _, version in sorted(self.list_versions(kind), key=lambda each: sign * int(each[0])):
             if bitmap := self.bitmaps[version] & ~seen:
                 bitmaps[version], seen = bitmap, seen | bitmap
@@ -78,7 +78,7 @@ async def merge_cluster(context: Context, votes: Votes, reader: RecordReader, is
     bitmaps = votes.get_latest_bitmaps("placement")
     placements: Counter[Placement] = Counter()
     for data, bitmap in zip(await reader.fetch_records(list(bitmaps), votes.bitmaps), bitmaps.values(), strict=True):
-        placements[decode_record(data, Placement)] |= bitmap
+        placements[decode_record(data, Placement).apply_configuration(context.cluster)] |= bitmap
     placement = select_placement(
         context, placements, list(votes.get_latest_bitmaps("generation").values()), is_outdated
     )

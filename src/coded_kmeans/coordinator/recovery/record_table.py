@@ -116,7 +116,7 @@ class RecordTable:
         if view.generation.number:
             records[format_generation_name(view.generation.number)] = view.generation
         if view.placement != Placement.create_initial(self._context.cluster):
-            records[format_placement_name(len(view.placement.spare_workers))] = view.placement
+            records[format_placement_name(view.placement.rank)] = view.placement
         return {create_version(name, record): record for name, record in records.items()}
 
     def get_replicas(self, version: RecordVersion) -> int:
@@ -139,8 +139,8 @@ class RecordTable:
 
     def _classify_cluster_record(self, kind: str, suffix: str) -> Difference:
         view = self._context.view
-        if kind == "placement":  # Each replacement uses up a spare.
-            return _compare_numbers(-int(suffix), -len(view.placement.spare_workers))
+        if kind == "placement":  # A later one has a lower rank.
+            return _compare_numbers(-int(suffix), -view.placement.rank)
         if kind == "ballot" and int(suffix) <= view.generation.number:
             return "superseded"
         return _compare_numbers(int(suffix), view.generation.number) if kind == "generation" else "missing"

@@ -49,6 +49,8 @@ READMISSION_PREFIX = "readmission/"
 LEASE_PREFIX = "lease/"
 COORDINATOR_PREFIX = "coordinator/"
 TRANSACTION_SIZE = 100
+SHAPE_RANK_STEP = 2**20
+"""Exceeds the replacements under one shape."""
 
 
 def format_data_prefix(job_id: str, section: str = "") -> str:
@@ -136,12 +138,28 @@ class Placement(msgspec.Struct, frozen=True):
     """The group index and worker index of each replaced worker."""
     earlier_members: tuple[int, ...] = ()
     """The group before the latest replacement, which these workers fence. Empty if an earlier release made it."""
+    shape_number: int = 0
+    rank_offset: int = 0
+
+    @property
+    def rank(self) -> int:
+        """Decreases with each replacement and each shape. In configuration 0 it is the number of spares."""
+        return len(self.spare_workers) - self.rank_offset
 
     @classmethod
     def create_initial(cls, cluster: ClusterConfig) -> "Placement":
-        workers, size = tuple(range(len(cluster.worker_addresses))), cluster.group_size
-        groups = tuple(workers[index * size : (index + 1) * size] for index in range(cluster.group_count))
-        return cls(groups, workers[cluster.group_count * size :])
+        shape = cluster.shape
+        first_rank = len(cluster.worker_addresses) - cluster.added_worker_count - len(shape.members)
+        rank = -shape.number * SHAPE_RANK_STEP if shape.number else first_rank
+        return cls(shape.groups, (), shape_number=shape.number, rank_offset=-rank).apply_configuration(cluster)
+
+    def apply_configuration(self, cluster: ClusterConfig) -> "Placement":
+        """Return this placement with the spares of `cluster` and the same `rank`, or the first of a later shape."""
+        if self.shape_number != cluster.shape_number:
+            return self.create_initial(cluster)
+        used_workers = {index for _, index in self.former_members}.union(*self.groups)
+        spares = tuple(index for index in cluster.worker_indexes if index not in used_workers)
+        return msgspec.structs.replace(self, spare_workers=spares, rank_offset=len(spares) - self.rank)
 
 
 class Generation(msgspec.Struct, frozen=True):
@@ -162,7 +180,7 @@ class Generation(msgspec.Struct, frozen=True):
     previous_fence_id: str = ""
     """For a fence, the `fence_id` of generation `number` - 1."""
     spare_count: int | None = None
-    """For a fence, that of the placement which Q workers of each group held before it."""
+    """For a fence, the `rank` of the placement which Q workers of each group held before it."""
     snapshot_number: int | None = None
     """From a restore until the activation: the `number` at the backup, or 0 for an earlier release's snapshot."""
     revoked_spares: tuple[int, ...] = ()
@@ -344,4 +362,4 @@ class Catalog:
 
     async def read_placement(self, cluster: ClusterConfig) -> tuple[Placement, int]:
         placement, revision = await self.read(PLACEMENT_KEY, Placement)
-        return placement or Placement.create_initial(cluster), revision
+        return placement.apply_configuration(cluster) if placement else Placement.create_initial(cluster), revision

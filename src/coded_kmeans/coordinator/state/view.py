@@ -267,7 +267,8 @@ class MetadataView:
         self.leases = {resource: Lease(*lease) for resource, lease in leases.items()}
         self.coordinators = {int(index): record for index, (record, _) in coordinators.items()}
         self.pending_audit_entries = {each.key.removeprefix(PENDING_AUDIT_PREFIX): each for each in audit_entries}
-        self.placement, self.version, self.audit_version = placement, self._highest_version, self._highest_version
+        self.placement = placement.apply_configuration(self._cluster)
+        self.version = self.audit_version = self._highest_version
         self.changed.notify()
 
 
