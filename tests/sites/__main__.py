@@ -78,6 +78,7 @@ def parse_arguments():
     parser.add_argument("--timeline", action="store_true", help="report the sent percentage of the uplinks by second")
     parser.add_argument("--stages", action="store_true", help="report the bytes per row and pass of each stage")
     parser.add_argument("--log-directory", type=Path, help="receives the logs of the cluster's processes")
+    parser.add_argument("--trace-directory", type=Path, help="receives the input of tests.sites.step_trace")
     return parser.parse_args()
 
 
@@ -163,7 +164,11 @@ def measure_job(cluster, fault, arguments):
         ):
             initial_bytes = statistics.fmean(map(network.read_wire_bytes, site_indexes))
             psutil.cpu_times_percent(percpu=True)
+            start_time = time.time()
             yield
+            if arguments.trace_directory:
+                with (arguments.trace_directory / "windows.jsonl").open("a") as file:
+                    print(json.dumps({"fault": fault, "start": start_time, "end": time.time()}), file=file)
             percentages = [each.user + each.system + each.softirq for each in psutil.cpu_times_percent(percpu=True)]
             window["cpu_percent"] = statistics.fmean(percentages[core] for core in psutil.Process().cpu_affinity())
             window["site_bytes"] = statistics.fmean(map(network.read_wire_bytes, site_indexes)) - initial_bytes
@@ -233,7 +238,10 @@ if __name__ == "__main__":
     parsed_arguments = parse_arguments()
     if reason := find_missing_requirement():
         sys.exit(f"error: {reason}")
-    if parsed_arguments.slice_factor > 1:
+    if parsed_arguments.trace_directory:
+        parsed_arguments.trace_directory.mkdir(parents=True)
+        os.environ["SITES_TRACE_DIRECTORY"] = str(parsed_arguments.trace_directory.absolute())
+    if parsed_arguments.slice_factor > 1 or parsed_arguments.trace_directory:
         paths = Path(__file__).absolute().with_name("scaling"), *filter(None, [os.environ.get("PYTHONPATH")])
         os.environ["PYTHONPATH"] = os.pathsep.join(map(str, paths))
         os.environ["SITES_SLICE_FACTOR"] = str(parsed_arguments.slice_factor)

@@ -1,7 +1,14 @@
-"""Gives a small batch as many slices as a large one, in every process of `python -m tests.sites --slice-factor`."""
+"""Applies `--slice-factor` and `--trace-directory` in every process of `python -m tests.sites`."""
 
 import os
+import runpy
+import sys
+from pathlib import Path
 
 from coded_kmeans.mpc.masks import slicing
 
 slicing.UNITS_PER_FRAME_PRICE //= int(os.environ["SITES_SLICE_FACTOR"]) ** 2
+if (directory := os.environ.get("SITES_TRACE_DIRECTORY")) and any(
+    "coded_kmeans.worker" in each for each in sys.orig_argv
+):
+    runpy.run_path(str(Path(__file__).parents[1] / "step_trace.py"))["install_tracing"](directory)
