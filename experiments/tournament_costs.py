@@ -32,7 +32,7 @@ def create_batch(group: GroupParameters, period_count: int, form: str) -> Assign
     """Return a batch of one epoch, whose slices fill `period_count` periods of the code each."""
     is_leader_form = form == "leader"
     mask_format = MaskFormat(PARAMETERS.score_bits, (1 if is_leader_form else period_count) * ROTATION_PERIOD, True)
-    mask_format = replace(mask_format, hides_comparisons=form != "value", serves_one_leader=is_leader_form)
+    mask_format = replace(mask_format, serves_one_leader=is_leader_form)
     mask_format = mask_format.add_label_masks(group, PARAMETERS.cluster_count, PARAMETERS.label_bits)
     unit_count = period_count * ROTATION_PERIOD * len(mask_format.get_code(group).pivots)
     slice_count = count_leader_slices(group) if is_leader_form else count_epoch_slices(group)
@@ -61,7 +61,7 @@ def count_costs(group: GroupParameters, period_count: int, form: str) -> dict[st
 
 def print_costs() -> None:
     for group, period_count in itertools.product(GROUPS, (1, 3, 4)):
-        rows = {form: count_costs(group, period_count, form) for form in ("value", "shared")}
+        rows = {"value": count_costs(group, period_count, "value")}
         for price in ROUND_TRIP_PRICES:
             with mock.patch.object(comparisons, "ROUND_TRIP_PRICE_BYTES", price):
                 rows[f"leader {price}"] = count_costs(group, period_count, "leader")

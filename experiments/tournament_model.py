@@ -36,7 +36,7 @@ class Model(slice_model.Model):
 
 def main() -> None:
     parser = slice_model.create_parser()
-    parser.add_argument("--form", choices=["value", "shared", "leader"], default="leader")
+    parser.add_argument("--form", choices=["value", "leader"], default="leader")
     parser.add_argument("--periods", type=int, default=4, help="of the rotation code, per slice")
     parser.add_argument("--price", type=int, default=comparisons.ROUND_TRIP_PRICE_BYTES)
     parser.set_defaults(sites=10, groups=2, round_trip_ms=30, million_rows=300, link_factor=4, lanes=2, batch_limit=4)

@@ -1,7 +1,7 @@
 # A tournament whose minima stay in F_p
 
 **State:** a job that the inventory's uplinks limit gets this tournament, with *leader masks*. All other jobs keep the binary one. The form with *shared masks*
-lost everywhere. It is still in the source with its rank tests, and no job uses it.
+lost everywhere, and is in `experiments/shared_masks.patch` with its rank tests.
 
 ## Problem and roofline
 

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Runs one job of `python -m tests.sites` for each FORM[:PRICE] at once, each on its own cores (journal/arithmetic-tournament.md).
-# Usage: experiments/mask_forms/compare.sh "value shared leader leader:0" [OPTIONS OF tests.sites]
+# Usage: experiments/mask_forms/compare.sh "value leader leader:0" [OPTIONS OF tests.sites]
 # The form "released" takes the program in $RELEASED_PROGRAM.
 first_core=${FIRST_CORE:-0} core_count=${CORE_COUNT:-8}
 for variant in $1; do

@@ -1,17 +1,15 @@
 """Forces the form of a job's masks, and the price of a comparator's round trip (journal/arithmetic-tournament.md).
 
-    PYTHONPATH=$PWD/experiments/mask_forms MASK_FORM=shared ROUND_TRIP_PRICE_BYTES=0 python -m tests.sites ...
+    PYTHONPATH=$PWD/experiments/mask_forms MASK_FORM=leader ROUND_TRIP_PRICE_BYTES=0 python -m tests.sites ...
 
-MASK_FORM is value, shared or leader.
+MASK_FORM is value or leader.
 """
 
 import os
 import sys
 
 if any("coded" in argument for argument in sys.orig_argv):
-    from msgspec.structs import replace
-
-    from coded_kmeans.mpc.masks import comparisons, format
+    from coded_kmeans.mpc.masks import comparisons
     from coded_kmeans.planning import mask_choice
 
     form = os.environ["MASK_FORM"]
@@ -19,8 +17,3 @@ if any("coded" in argument for argument in sys.orig_argv):
     comparisons.ROUND_TRIP_PRICE_BYTES = int(
         os.environ.get("ROUND_TRIP_PRICE_BYTES", comparisons.ROUND_TRIP_PRICE_BYTES)
     )
-    if form == "shared":
-        add_label_masks = format.MaskFormat.add_label_masks
-        format.MaskFormat.add_label_masks = lambda own, *rest: add_label_masks(
-            replace(own, hides_comparisons=True), *rest
-        )

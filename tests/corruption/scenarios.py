@@ -26,8 +26,7 @@ from tests.corruption.attempts import CLUSTER_COUNT, Scenario
 from tests.masks.support import convert_with_value_masks
 from tests.support.protocol import Faults, Network
 
-COMPARISON_KINDS = ("comparison-mask assign", "comparison prepare", "leader-mask assign", "leader prepare")
-SINGLE_WORKER_KINDS = ("triple-product assign", "stored-mask assign", "prepare", *COMPARISON_KINDS)
+SINGLE_WORKER_KINDS = ("triple-product assign", "stored-mask assign", "prepare", "leader-mask assign", "leader prepare")
 """The first worker has every role in which they differ from "assign"."""
 SLICED_KINDS = ("assign", *SINGLE_WORKER_KINDS, "compact-mask assign", "validate")
 TASK_KINDS = (*SLICED_KINDS, "update", "transfer", "repair", "binary repair")
@@ -36,8 +35,7 @@ TASK_KINDS = (*SLICED_KINDS, "update", "transfer", "repair", "binary repair")
 def create_preparation(group, task, kind):
     """Return the task that prepares the masks of the assignment `task`."""
     mask_format = plan_batch(group, task.parameters, task.block_count).mask_format
-    mask_format = replace(mask_format, hides_comparisons=kind in COMPARISON_KINDS, serves_one_leader="leader" in kind)
-    mask_format = replace(mask_format, is_compact="compact" in kind)
+    mask_format = replace(mask_format, serves_one_leader="leader" in kind, is_compact="compact" in kind)
     mask_format = mask_format.add_label_masks(group, CLUSTER_COUNT, task.parameters.label_bits)
     return PrepareTask(mask_format, plan_batch(group, task.parameters, task.block_count, mask_format).object_count)
 
@@ -78,7 +76,7 @@ class PreparationScenario(Scenario):
         has_labels = slice_count <= count_leader_slices(group) or not mask_format.serves_one_leader
         value_masks, label_masks = load_stored_masks(program, mask_format, list(self.expected), 1, has_labels)
         values = program.load_whole(encode_constant(batch, PRIME_FIELD, 0, mask_format.count_units(group), LANE_COUNT))
-        test_masks = compare_with_zero if mask_format.hides_comparisons else convert_zeros
+        test_masks = compare_with_zero if mask_format.serves_one_leader else convert_zeros
         labels = program.load_whole(encode_constant(batch, BINARY_FIELD, 0, mask_format.label_unit_count))
         bits, minima = test_masks(values, value_masks, mask_format.scale)
         outputs = [

@@ -4,11 +4,10 @@ import pytest
 
 from coded_kmeans.lloyd.assignment import compute_score_weights
 from coded_kmeans.mpc.conversion.coordinates import exchange_tile_coordinates
-from coded_kmeans.mpc.masks.comparisons import compute_comparison_masks
 from coded_kmeans.mpc.masks.coordinates import MaskCoordinates
 from coded_kmeans.mpc.masks.leader_pads import combine_tables
 from coded_kmeans.mpc.masks.leader_storage import _verify_corrections
-from coded_kmeans.mpc.masks.storage import _verify_encodings, load_stored_masks, prepare_masks
+from coded_kmeans.mpc.masks.storage import _verify_encodings, prepare_masks
 from coded_kmeans.mpc.primitives.evaluator import Wires
 from coded_kmeans.mpc.primitives.sources import encode_public
 from coded_kmeans.mpc.primitives.stripes import StripeExchange
@@ -225,7 +224,7 @@ BUGS = {
     "slots that a leader retains": Bug(
         LeaderMemory._verify_arrays,
         skip_self_check("a retained value"),
-        Injections("comparison-mask assign", "leader", "_combine_sign", "masked_differences"),
+        Injections("leader-mask assign", "leader", "_combine_sign", "retained"),
     ),
     "corrections that a leader has computed": Bug(
         LeaderMemory._translate,
@@ -241,18 +240,6 @@ BUGS = {
         combine_tables,
         {"verify_shares([pads.factors])": "pass", "verify_shares([pads.word])": "pass"},
         Injections("leader-mask assign", "local", "_combine_table", "combined"),
-        has_wrong_factor,
-    ),
-    "factors of new comparison masks": Bug(
-        compute_comparison_masks,
-        {"verify_shares([each])": "pass"},
-        Injections("comparison prepare", "local", "build_pads", stage="deal"),
-        has_wrong_factor,
-    ),
-    "stored factors of comparison masks": Bug(
-        load_stored_masks,
-        {"verify_shares(factors)": "pass"},
-        Injections("comparison-mask assign", "local", "split_objects", "objects"),
         has_wrong_factor,
     ),
     "result check of a preparation": Bug(

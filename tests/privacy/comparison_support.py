@@ -14,15 +14,11 @@ from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME, PRIME_BITS, PRIME_FIELD
 from coded_kmeans.mpc.slices.pads import PadTable
-from coded_kmeans.mpc.slices.program import SliceProgram
-from coded_kmeans.mpc.slices.runner import run_slices
-from tests.support.protocol import bind_function
 from tests.support.scenarios import create_inputs
 from tests.support.sharing import embed_bits
 
 CHECK_FUNCTIONS = (
     "coordinates.verify_shares",
-    "comparisons.verify_shares",
     "leader_pads.verify_shares",
     "leader_pads.verify_product_shares",
 )
@@ -65,13 +61,3 @@ def share_slots(group, coalition, slots, variant, degree=None):
     secrets = slots if field is BINARY_FIELD else (slots % PRIME).astype(np.uint64)
     shares = create_inputs(field, group, coalition, degree or group.degree, slots[0].size, variant, secrets)
     return shares.reshape(group.size, *slots.shape[1:])
-
-
-def bind_slice_rows(function, *inputs):
-    """Return the builder of a program whose slice `i` applies `function` to row `i` of each of `inputs`."""
-
-    def run_rows(*arrays):
-        program = SliceProgram(arrays[0].program, len(arrays[0]))
-        return run_slices(program, function(*(program.load_rows(each)[0] for each in arrays)))
-
-    return bind_function(run_rows, *inputs)

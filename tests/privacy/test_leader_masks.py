@@ -9,16 +9,16 @@ import functools
 import numpy as np
 import pytest
 
-from coded_kmeans.circuits.comparators import list_pair_counts
+from coded_kmeans.circuits.comparators import RIPPLE, list_pair_counts
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.coding.rmfe import EMBED
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME, PRIME_BITS, PRIME_FIELD
-from coded_kmeans.mpc.masks import leader_masks, leader_pads, leader_storage
+from coded_kmeans.mpc.masks import comparisons, leader_masks, leader_pads, leader_storage
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.masks.leader_masks import LeaderMasks
 from coded_kmeans.mpc.primitives.sources import sample_polynomials
-from coded_kmeans.mpc.runtime.program import Program
+from coded_kmeans.mpc.runtime.program import Program, concatenate
 from coded_kmeans.mpc.slices.follower import Follower
 from coded_kmeans.mpc.slices.leader_runs import OwnSliceReport, SingleEpochReport
 from coded_kmeans.mpc.slices.primitives import open_and_retain, plan_retention
@@ -34,7 +34,7 @@ from tests.support.sharing import extract_bits, open_shares
 
 GROUP, PAIR_GROUP = GroupParameters(3, 1, 0), GroupParameters(5, 2, 0)
 """In PAIR_GROUP, workers 0 and 1 form the first set of anchors, and 2 and 3 the second. Worker 4 uses the second."""
-EPOCH_FORMAT, FORMAT = (MaskFormat(1, width, hides_comparisons=True, serves_one_leader=True) for width in (1, 2))
+EPOCH_FORMAT, FORMAT = (MaskFormat(1, width, serves_one_leader=True) for width in (1, 2))
 VALUE_COUNT, WORD_BITS = 3, FORMAT.stored_bit_count
 TABLE_NAMES = leader_pads.LeaderPads._fields
 
@@ -204,6 +204,64 @@ def test_top_bit_leaks_without_the_pad_of_its_product(monkeypatch, measure_mask_
     add_pads = Follower._add_pads
     monkeypatch.setattr(Follower, "_add_pads", omit_pads)
     assert measure_mask_leak(BINARY_FIELD) > 0
+
+
+@pytest.mark.parametrize("first_run_length", [RIPPLE, 2], ids=["ripple", "shallow"])
+def test_each_comparator_reveals_nothing(monkeypatch, measure_mask_leak, first_run_length):
+    monkeypatch.setattr(comparisons, "choose_first_run_length", lambda *_: first_run_length)
+    assert measure_mask_leak(BINARY_FIELD) == 0
+
+
+def test_gates_leak_without_their_pads(monkeypatch, measure_mask_leak):
+    def omit_pads(follower, exchange, shares):
+        return shares if exchange.stage == "argmin" else add_pads(follower, exchange, shares)
+
+    add_pads = Follower._add_pads
+    monkeypatch.setattr(Follower, "_add_pads", omit_pads)
+    assert measure_mask_leak(BINARY_FIELD, is_exact=False) > 0
+
+
+def test_sign_leaks_without_its_flip(monkeypatch, measure_mask_leak):
+    def compare_without_flip(masks, *arguments, **options):
+        word = concatenate([masks.pads.word[:-1], masks.pads.word[-1:] * 0])
+        return compare_values(masks._replace(pads=masks.pads._replace(word=word)), *arguments, **options)
+
+    compare_values = LeaderMasks.compare_values
+    monkeypatch.setattr(LeaderMasks, "compare_values", compare_without_flip)
+    assert measure_mask_leak(BINARY_FIELD, is_exact=False) > 0
+
+
+def test_mask_that_serves_two_rounds_leaks(monkeypatch, measure_mask_leak):
+    select_units = LeaderMasks.select_units
+    monkeypatch.setattr(LeaderMasks, "select_units", lambda masks, start, stop: select_units(masks, 0, stop - start))
+    assert measure_mask_leak(PRIME_FIELD) > 0
+
+
+def measure_word_leak(coalition, leader):
+    """Return what the binary messages of `sample_words`, with the adders, reveal of its values in F_p."""
+    group = GroupParameters(4, 1, 0, 1)
+
+    def sample_words(batch):
+        program = SliceProgram(batch, 1)
+        run_slices(program, [comparisons.sample_words(program, EPOCH_FORMAT, WORD_BITS)[1]])
+        return batch
+
+    def run_scenario(recorder, _variant):
+        recorder.run_attempt(Network(group), lambda group: sample_words(Program(group)))
+
+    with patch_agreement(Script(list_runs(leader), coalition[-1:])), omit_binary_checks(BINARY_FIELD):
+        return RankTest(run_scenario, coalition).measure_target_field_leak(BINARY_FIELD)
+
+
+def test_binary_messages_reveal_the_code_outputs_only_to_more_than_t_workers(monkeypatch):
+    def select_wires(circuit, words):
+        """Replace the adders, which only lengthen the executions. A slice needs one step with pads."""
+        reshare_product(words[:1, :1] * 0)
+        return words[: len(circuit.outputs)]
+
+    assert measure_word_leak((3,), leader=1) == measure_word_leak((3,), leader=3) == 0
+    monkeypatch.setattr(comparisons, "evaluate_circuit", select_wires)
+    assert measure_word_leak((2, 3), leader=1) > 0
 
 
 def test_workers_refuse_a_second_run_with_one_mask():

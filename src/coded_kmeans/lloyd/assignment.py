@@ -13,10 +13,10 @@ from coded_kmeans.lloyd.layout import CountRanges
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.products import multiply_matrices
 from coded_kmeans.lloyd.sums import append_holder_weights, sum_clusters
-from coded_kmeans.mpc.masks.comparisons import Comparator, find_minimum_index
 from coded_kmeans.mpc.masks.direct import convert_in_slices
 from coded_kmeans.mpc.masks.format import STORED_GUARD_BITS, MaskFormat
 from coded_kmeans.mpc.masks.labels import compute_label_masks, convert_with_label_masks
+from coded_kmeans.mpc.masks.leader_masks import LeaderMasks, find_minimum_index
 from coded_kmeans.mpc.masks.slicing import Slicing, plan_slices, plan_stored_slices
 from coded_kmeans.mpc.masks.storage import load_stored_masks
 from coded_kmeans.mpc.masks.values import ValueMasks, open_masked_values
@@ -79,7 +79,7 @@ def _select_nearest(bits: Sharing) -> Sharing:
     return evaluate_circuit(build_argmin_circuit(cluster_count, bit_count, rounds), bits.swap_axes(0, 1))
 
 
-def _select_nearest_with_masks(scores: Sharing, masks: ValueMasks | Comparator) -> Sharing:
+def _select_nearest_with_masks(scores: Sharing, masks: ValueMasks | LeaderMasks) -> Sharing:
     """As `_select_nearest`, for the scaled F_p scores[center, block * lane]."""
     if not isinstance(masks, ValueMasks):
         return find_minimum_index(scores, masks)

@@ -140,7 +140,7 @@ def count_expected_blocks(cluster: ClusterConfig, layout: ShareLayout) -> int:
 def _plan_leader_masks(plan: MaskPlan, block_count: int) -> MaskPlan | None:
     """`plan` has the value masks for batches of at most `block_count` blocks."""
     group, parameters = plan.layout.group, plan.layout.parameters
-    mask_format = replace(plan.mask_format, hides_comparisons=True, serves_one_leader=True, is_compact=False)
+    mask_format = replace(plan.mask_format, serves_one_leader=True, is_compact=False)
     code, slice_count = mask_format.get_code(group), count_leader_slices(group)
     block_units, period_units = mask_format.count_block_units(parameters.cluster_count), len(code.pivots) * code.period
     slice_units = -(-block_count // slice_count) * block_units

@@ -2,5 +2,5 @@
 
 A batch without stored masks converts its values as in `direct`. `values` and `labels` have the two directions,
 `coordinates` their dealing, `slicing` and `format` the sizes, and `storage`, `encoding` and `packing` the objects.
-`comparisons` finds a minimum without converting the values, and the `leader_` modules do that with less disk.
+The `leader_` modules find a minimum without converting the values, with the steps in `comparisons`.
 """

@@ -15,10 +15,8 @@ from coded_kmeans.mpc.runtime.dealing import Part
 from coded_kmeans.mpc.slices.pads import count_anchor_sets, count_anchors
 
 STORED_GUARD_BITS = 2
-SPARE_COMPARISON_BITS = 2
-"""Below the adders of a comparison mask. They absorb the reductions modulo p."""
 SPARE_LEADER_BITS = 4
-"""The same for a leader mask, whose offset adds further reductions and is truncated."""
+"""Below the adders of a leader mask. They absorb the reductions modulo p and the truncation of its offset."""
 LEADER_SLICE_FRACTION = 0.85
 """Of the workers. The masks of the others are spares, which cost disk and preparation whether or not they are used."""
 WORD_BYTES = 8
@@ -35,10 +33,8 @@ class MaskFormat(msgspec.Struct, frozen=True):
     label_unit_count: int = 0
     """The units of label bits that a mask also hides."""
     masks_per_object: int = 1
-    hides_comparisons: bool = False
-    """Whether a unit hides the comparison of two values, as in `comparisons.py`, instead of one value."""
     serves_one_leader: bool = False
-    """Whether an object has one comparison mask for each leader, as in `leader_masks.py`."""
+    """Whether an object has a mask for each leader, whose units hide comparisons, as in `leader_masks.py`."""
 
     def format_suffix(self, suffix: str = "") -> str:
         """Return the suffix of an object's name. It identifies this format, because no other can read the object."""
@@ -47,14 +43,12 @@ class MaskFormat(msgspec.Struct, frozen=True):
     def is_possible(self, group: GroupParameters) -> bool:
         """Return whether the values leave the adders their guard bits.
 
-        Comparisons need E >= 1. A wrong answer would change the later openings of one run only (leak).
+        Leader masks need E >= 1, because each leader has one mask, and so cannot lead a second copy of a slice.
         """
-        if not self.hides_comparisons:
-            return not self.serves_one_leader and self.count_dealt_bits(group) <= PRIME_BITS
-        spare_bits = SPARE_LEADER_BITS if self.serves_one_leader else SPARE_COMPARISON_BITS
-        fits_field = self.count_dealt_bits(group) + spare_bits <= PRIME_BITS
-        has_layout = not self.is_compact and (self.masks_per_object == 1 or not self.serves_one_leader)
-        return fits_field and has_layout and group.surplus_count > 0
+        if not self.serves_one_leader:
+            return self.count_dealt_bits(group) <= PRIME_BITS
+        fits_field = self.count_dealt_bits(group) + SPARE_LEADER_BITS <= PRIME_BITS
+        return fits_field and not self.is_compact and self.masks_per_object == 1 and group.surplus_count > 0
 
     def validate(self, group: GroupParameters) -> None:
         if not self.is_possible(group):
@@ -63,7 +57,7 @@ class MaskFormat(msgspec.Struct, frozen=True):
     @property
     def scale(self) -> int:
         """The factor that moves a value, or a difference with its sign and a leader's flip, to the top of F_p."""
-        return 1 << PRIME_BITS - self.bit_count - self.hides_comparisons - self.serves_one_leader
+        return 1 << PRIME_BITS - self.bit_count - 2 * self.serves_one_leader
 
     def add_label_masks(self, group: GroupParameters, cluster_count: int, label_bits: int) -> "MaskFormat":
         """Return the format with masks for the labels of its scores. A compact one saves more with further masks."""
@@ -73,7 +67,7 @@ class MaskFormat(msgspec.Struct, frozen=True):
 
     def count_block_units(self, cluster_count: int) -> int:
         """Return the units that one block of rows uses in one pass."""
-        return cluster_count - self.hides_comparisons
+        return cluster_count - self.serves_one_leader
 
     @property
     def label_byte_count(self) -> int:
@@ -82,11 +76,11 @@ class MaskFormat(msgspec.Struct, frozen=True):
     @property
     def stored_bit_count(self) -> int:
         """The word of a comparison has one guard bit and a sign bit instead, and the bit of its flip follows."""
-        return self.bit_count + STORED_GUARD_BITS + self.hides_comparisons
+        return self.bit_count + STORED_GUARD_BITS + self.serves_one_leader
 
     def count_dealt_bits(self, group: GroupParameters) -> int:
         """Return the width of the adders. It must not exceed PRIME_BITS."""
-        return self.bit_count + group.guard_bits + 1 + self.hides_comparisons + self.serves_one_leader
+        return self.bit_count + group.guard_bits + 1 + 2 * self.serves_one_leader
 
     def get_code(self, group: GroupParameters) -> ConversionCode:
         """Return a code whose distance over F_p is above T (leak)."""
@@ -116,10 +110,6 @@ class MaskFormat(msgspec.Struct, frozen=True):
             return self.count_stripe_words(group)[1] * WORD_BYTES * group.stripe_count
         return self.stored_bit_count * self.count_units(group)
 
-    def count_factor_elements(self, group: GroupParameters) -> int:
-        """Return the F_p shares of the two factors of a comparison mask."""
-        return 2 * LANE_COUNT * self.count_units(group)
-
     def list_table_parts(self, group: GroupParameters) -> list[Part]:
         """Return what an anchor of leader masks deals: the factors, the word, and the quotients of the pads."""
         unit_count, set_count = self.count_units(group), count_anchor_sets(group) - 1
@@ -144,8 +134,6 @@ class MaskFormat(msgspec.Struct, frozen=True):
         return table_bytes + label_bytes + math.prod(self.get_correction_shape(group)) + WORD_BYTES
 
     def _count_encoding_bytes(self, group: GroupParameters, unseeded_count: float) -> int:
-        if self.hides_comparisons:
-            return self.count_factor_elements(group) * PRIME_FIELD.dtype.itemsize
         length, share_bytes = self.get_code(group).length, self.get_prime_part(group).byte_count
         return length * (WORD_BYTES + SEED_BYTES) + round(min(unseeded_count, length) * share_bytes)
 

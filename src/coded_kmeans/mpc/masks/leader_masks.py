@@ -1,4 +1,4 @@
-"""Leader masks: comparison masks that serve one leader, and take a third of the space of shared ones.
+"""Leader masks: with them, one run finds the lowest of its F_p values without converting those to binary.
 
 A leader's mask has uniform sharings `a` and `b` in F_p and the bits of a uniform word `w` (leader_pads.py), and two
 *corrections* that only this leader has: `1 / root` for `root = sqrt(a * a)`, and an offset. With the secret flip
@@ -24,7 +24,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from coded_kmeans.circuits.comparators import build_difference_circuit
+from coded_kmeans.circuits.comparators import build_difference_circuit, build_index_circuit, list_pair_counts
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.coding.rmfe import ONES, extract_lanes
 from coded_kmeans.fields.binary import BINARY_FIELD
@@ -43,7 +43,7 @@ from coded_kmeans.mpc.masks.comparisons import (
 from coded_kmeans.mpc.masks.format import WORD_BYTES, MaskFormat
 from coded_kmeans.mpc.masks.leader_pads import LeaderPads
 from coded_kmeans.mpc.masks.packing import PAIR_FACTOR, PAIR_TABLES
-from coded_kmeans.mpc.runtime.program import Sharing, pad_rows
+from coded_kmeans.mpc.runtime.program import Sharing, concatenate, pad_rows
 from coded_kmeans.mpc.slices.primitives import (
     evaluate_circuit,
     get_slice_program,
@@ -97,7 +97,7 @@ def _combine_word(word_bits: int, offset_bytes: int, paired_bits: Array, retaine
 def compute_corrections(program: SliceProgram, mask_format: MaskFormat, pads: LeaderPads) -> None:
     """Make each slice's leader retain the corrections[unit, :] of its own `pads`."""
     group, word_bits, unit_count = program.group, mask_format.stored_bit_count, mask_format.count_units(program.group)
-    values, value_word = sample_words(program, mask_format, word_bits, group.product_degree)
+    values, value_word = sample_words(program, mask_format, word_bits)
     factors, word = (program.load_rows(each)[0] for each in (pads.factors, pads.word))
 
     program.stage = "corrections"
@@ -158,7 +158,10 @@ class LeaderMasks(NamedTuple):
         return LeaderMasks(pads, self.corrections, self.first_unit + start)
 
     def compare_values(self, left: Sharing, right: Sharing, needs_minima: bool) -> tuple[Sharing, Sharing | None]:
-        """As `ComparisonMasks.compare_values`."""
+        """Return the degree-D bits[1, unit] of `right < left`, and with `needs_minima` the product-degree minima.
+
+        `left` and `right` are values[unit * lane] times the format's `scale`. The masks serve nothing else (leak).
+        """
         program, (factors, word, product_pads) = get_slice_program(left), self.pads
         sign_direction = create_sign_direction(program.group)
         program.stage = "open to binary"
@@ -179,3 +182,24 @@ class LeaderMasks(NamedTuple):
         top_bit = (borrow + word[-2:-1] + word[-1:]).reshape(-1, 1)
         dealt, _ = open_and_retain(top_bit, retained, _combine_sign, sign_direction, retains=False)
         return is_right_lower, select_minima(left, right, dealt, factors)
+
+
+def find_minimum_index(scaled: Sharing, masks: LeaderMasks) -> Sharing:
+    """Return the degree-D index[bit, block] of the lowest of scaled[value, block * lane]. Ties go to the lowest index.
+
+    `scaled` has the values times the format's `scale`. Each comparison takes its own units of `masks` (leak).
+    """
+    value_count, block_count = len(scaled), scaled.shape[1] // LANE_COUNT
+    if (value_count - 1) * block_count > masks.unit_count:
+        raise ValueError(f"{masks.unit_count} units cannot hide {(value_count - 1) * block_count} comparisons")
+    results, start = [], 0
+    for pair_count in list_pair_counts(value_count):
+        left, right = (scaled[side : 2 * pair_count : 2].reshape(-1) for side in range(2))
+        own_masks = masks.select_units(start, start := start + pair_count * block_count)
+        is_right_lower, minima = own_masks.compare_values(left, right, needs_minima=len(scaled) > 2)
+        results.append(is_right_lower.reshape(pair_count, block_count))
+        if minima is not None:
+            minima = minima.reshape(pair_count, -1)
+            scaled = concatenate([minima, scaled[-1:]]) if len(scaled) % 2 else minima
+    scaled.program.stage = "argmin"
+    return evaluate_circuit(build_index_circuit(value_count), *results)

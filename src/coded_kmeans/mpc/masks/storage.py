@@ -1,7 +1,7 @@
 """Stored masks: their preparation as objects, and the use of those objects by a batch.
 
 An object holds `masks_per_object` masks: the bits of all, their label masks in GF(2**8) and in F_p, and then the
-encoding of each value mask, or the factors of each comparison mask.
+encoding of each value mask.
 """
 
 import functools
@@ -14,7 +14,6 @@ from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.mpc.masks.comparisons import ComparisonMasks, compute_comparison_masks
 from coded_kmeans.mpc.masks.encoding import EncodedShares, decode_mask_shares, measure_encoding
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.masks.labels import LabelMasks, compute_label_masks
@@ -53,18 +52,13 @@ def prepare_masks(batch: Program, mask_format: MaskFormat, object_count: int) ->
         return [prepare_leader_masks(batch, mask_format)]
     count = mask_format.masks_per_object
     program = SliceProgram(batch, object_count * count)
-    factors: list[Sharing] = []
-    encodings: Sequence[Sharing] = ()
-    if mask_format.hides_comparisons:
-        bits, *factors = (each.reshape(-1) for each in compute_comparison_masks(program, mask_format))
-    else:
-        masks = compute_value_masks(program, mask_format)
-        _verify_encodings(batch, masks)
-        bits, encodings = masks.bits.reshape(-1), masks.encodings
+    masks = compute_value_masks(program, mask_format)
+    _verify_encodings(batch, masks)
+    bits, encodings = masks.bits.reshape(-1), masks.encodings
     label_masks = compute_label_masks(program, mask_format.label_unit_count) if mask_format.label_unit_count else ()
     if batch.verifies_products:
         program.duplicate_slices()
-    parts = list(map(merge_stacked_copies, run_slices(program, [bits, *label_masks, *factors])))
+    parts = list(map(merge_stacked_copies, run_slices(program, [bits, *label_masks])))
     batch.stage = "result check"
     for part in parts:
         verify_shares([part])
@@ -91,7 +85,7 @@ def prepare_masks(batch: Program, mask_format: MaskFormat, object_count: int) ->
 def _read_masks(
     batch: Program, mask_format: MaskFormat, names: Sequence[str]
 ) -> tuple[list[Sharing], Sequence[Sharing]]:
-    """Return the bits, both label masks and any factors as sharings[mask, :], and each value mask's encoding."""
+    """Return the bits and both label masks as sharings[mask, :], and each value mask's encoding."""
     group, count, label_count = batch.group, mask_format.masks_per_object, mask_format.label_unit_count
     mask_count, degree = len(names) * count, group.product_degree if mask_format.is_compact else group.degree
     parts = [
@@ -99,10 +93,8 @@ def _read_masks(
         Sharing(batch, BINARY_FIELD, group.degree, (mask_count, label_count)),
         Sharing(batch, PRIME_FIELD, group.degree, (mask_count, label_count * LANE_COUNT)),
     ]
-    if mask_format.hides_comparisons:
-        parts.append(Sharing(batch, PRIME_FIELD, group.degree, (mask_count, mask_format.count_factor_elements(group))))
-    shape, encoding_count = (mask_format.estimate_encoding_bytes(group),), 0 if mask_format.hides_comparisons else count
-    encodings = [EncodedShares(batch, BINARY_FIELD, 0, shape) for _ in range(len(names) * encoding_count)]
+    shape = (mask_format.estimate_encoding_bytes(group),)
+    encodings = [EncodedShares(batch, BINARY_FIELD, 0, shape) for _ in range(mask_count)]
 
     def split_objects(objects: list[Payload | None]) -> list[Array]:
         arrays = [np.empty(part.shape, part.field.dtype) for part in parts]
@@ -111,7 +103,7 @@ def _read_masks(
             for array in arrays[: len(parts)]:
                 own = array[start:][:count].view(np.uint8).reshape(-1)
                 own[:], data = np.split(data, [len(own)])
-            for _ in range(encoding_count):
+            for _ in range(count):
                 encoding, data = np.split(data, [measure_encoding(mask_format, group, data)])
                 arrays.append(encoding.copy())
         return arrays
@@ -137,7 +129,7 @@ def _load_mask_rows(program: SliceProgram, part: Sharing, mask_count: int, row_c
 
 def load_stored_masks(
     program: SliceProgram, mask_format: MaskFormat, names: Sequence[str], mask_count: int, needs_label_masks: bool
-) -> tuple[ValueMasks | ComparisonMasks | LeaderMasks, LabelMasks | None]:
+) -> tuple[ValueMasks | LeaderMasks, LabelMasks | None]:
     """Give each slice `mask_count` masks of its own. `names` are objects that no other attempt reads (leak)."""
     if mask_format.serves_one_leader:
         return load_leader_masks(program, mask_format, names, mask_count, needs_label_masks)
@@ -145,19 +137,14 @@ def load_stored_masks(
     if not len(names) == len(set(names)) == mask_format.count_objects(total_count):
         raise ValueError(f"{len(set(names))} distinct objects of {mask_format} do not fit {total_count} masks")
     batch.stage = "read"
-    (bits, binary_labels, prime_labels, *factors), encodings = _read_masks(batch, mask_format, names)
+    (bits, binary_labels, prime_labels), encodings = _read_masks(batch, mask_format, names)
     if mask_format.is_compact:
         batch.stage = "unpack"
         bits = unpack_bits(bits, mask_format)
     batch.stage = "mask check"
     verify_shares([bits])  # A wrong stored share would become a factor (leak).
     own_bits = _load_mask_rows(program, bits, mask_count, mask_format.stored_bit_count)
-    value_masks: ValueMasks | ComparisonMasks
-    if factors:
-        verify_shares(factors)
-        value_masks = ComparisonMasks(own_bits, _load_mask_rows(program, factors[0], mask_count, 2))
-    else:
-        value_masks = ValueMasks(mask_format, encodings[:total_count], own_bits)
+    value_masks = ValueMasks(mask_format, encodings[:total_count], own_bits)
     if not (needs_label_masks and mask_format.label_unit_count):
         return value_masks, None
     verify_shares([prime_labels])

@@ -1,7 +1,7 @@
 """The values that only a run's leader holds: those that it retains between exchanges, and those of its stored mask.
 
 Both translations of a later exchange would repeat an error in them, and deal a consistent sharing of wrong values.
-With shared masks, the run's later openings would also differ from those of another run (leak). So they have a checksum.
+So they have a checksum.
 """
 
 import functools
