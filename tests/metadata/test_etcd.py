@@ -118,25 +118,23 @@ def test_ranges_that_exceed_one_response_come_from_one_snapshot(cluster, monkeyp
     cluster.run_with_store(check_store)
 
 
-def test_transaction_with_a_lost_response_is_unavailable_and_sent_once(cluster, monkeypatch):
+def test_transaction_that_loses_every_response_is_unavailable_and_applied_once(cluster, monkeypatch):
     post_request = EtcdStore._post
-    sent_paths = []
 
     async def drop_transaction_response(store, endpoint, path, request):
-        sent_paths.append(path)
         response = await post_request(store, endpoint, path, request)
         if path == "kv/txn":
             raise UnavailableError("connection reset")
         return response
 
     async def check_store(store):
-        with pytest.raises(UnavailableError):
-            await store.transact({"key": 0}, {"key": b"applied"})
-        assert (await store.get("key")).value == b"applied"
+        revision = await store.transact({}, {"key": b"old"})
+        monkeypatch.setattr(EtcdStore, "_post", drop_transaction_response)
+        with pytest.raises(UnavailableError, match="connection reset"):
+            await store.transact({}, {"key": b"applied"})
+        assert await store.get("key") == ("key", b"applied", revision + 1)
 
-    monkeypatch.setattr(EtcdStore, "_post", drop_transaction_response)
     cluster.run_with_store(check_store)
-    assert sent_paths.count("kv/txn") == 1
 
 
 def test_pages_come_from_one_snapshot(cluster, monkeypatch):

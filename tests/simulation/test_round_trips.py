@@ -13,7 +13,7 @@ from tests.simulation.recovery import start_recovery_cluster
 from tests.starts.support import create_job
 
 ROUND_TRIP_SECONDS = 0.08
-TRANSACTION_ROUND_TRIP_COUNT = 5
+TRANSACTION_ROUND_TRIP_COUNT = 3
 """Through an etcd member that is not the leader. A read takes one."""
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 import logging
 import os
 import resource
@@ -21,7 +22,7 @@ from coded_kmeans.api.cluster_requests import ClusterStatus, ReadmitWorker, Repl
 from coded_kmeans.api.config import ClusterConfig, Profile, load_config
 from coded_kmeans.api.holder_minimums import NO_MINIMUMS, HolderMinimums
 from coded_kmeans.api.job_references import IDENTIFIER_RULE, JobAction, describe_job, parse_job_reference
-from coded_kmeans.api.messages import Done, Encoding
+from coded_kmeans.api.messages import Done, Encoding, GetRevision, Revision
 from coded_kmeans.api.requests import JobStatus, JobSummary, TaskTiming
 from coded_kmeans.api.upload_requests import (
     ListUploads,
@@ -49,7 +50,7 @@ from coded_kmeans.client.sources.row_check import RowCheck, check_sources
 from coded_kmeans.client.sources.source_files import UploadData, attach_record_count, open_job_sources
 from coded_kmeans.client.transfer.download import download_result
 from coded_kmeans.client.transfer.history import download_history
-from coded_kmeans.client.transfer.share_writer import ShareWriter
+from coded_kmeans.client.transfer.share_writer import ShareWriter, StoredEncoding
 from coded_kmeans.client.transfer.upload import Uploader, select_upload_name
 from coded_kmeans.client.waiting import POLL_BACKOFF_FACTOR, describe_state, has_succeeded
 from coded_kmeans.errors import (
@@ -134,10 +135,13 @@ class AsyncClient:
         self._session.close()
 
     @run_as_operation
-    async def create_job(self, job: JobSpec | str | os.PathLike[str]) -> str:
+    async def create_job(
+        self, job: JobSpec | str | os.PathLike[str], *, on_status: StatusCallback | None = None
+    ) -> str:
         """Create a job from a JobSpec or a job.toml and return its id. For administrators.
 
         With `initial_centers_from_job` it waits until the centers are copied, so the source job may then be deleted.
+        `on_status` receives the new job's first status.
         """
         if not isinstance(job, JobSpec):
             job = await asyncio.to_thread(load_job, job)
@@ -145,7 +149,7 @@ class AsyncClient:
         if job.required_holders and self._profile:
             await check_required_holders(job.required_holders, self._profile, self.list_jobs)
         job_id = os.urandom(8).hex()
-        encodings = await self._store_initial_centers(job_id, job)
+        encodings, revision = await self._store_initial_centers(job_id, job)
         cutoff = job.cutoff.timestamp() if job.cutoff else None
         request = requests.CreateJob(
             job_id,
@@ -160,22 +164,40 @@ class AsyncClient:
             job.minimum_holder_count,
             job.column_digest,
         )
+        request = msgspec.structs.replace(request, revision=revision)
         status = await self._coordinators.call_in_order(request, JobStatus, fail_fast=False)
+        if on_status is not None:
+            await run_callback(on_status, status)
         if job.initial_centers_from_job is not None:
             await self._wait_for_copy(status, job.initial_centers_from_job)
         return job_id
 
-    async def _store_initial_centers(self, job_id: str, job: JobSpec) -> tuple[Encoding, ...]:
+    async def _store_initial_centers(self, job_id: str, job: JobSpec) -> tuple[tuple[Encoding, ...], Revision | None]:
+        """Return an encoding for each group, and a revision of the store that was read meanwhile."""
         if job.initial_centers is None:
-            return ()
+            return (), None
         centers = quantize_rows(job.initial_centers, job.parameters, "initial_centers")
         encode = functools.partial(encode_centers, centers, self._session.group)
+        stored: dict[int, StoredEncoding] = {}
+        revisions: list[Revision] = []
+
+        async def read_revision() -> None:
+            with contextlib.suppress(CodedKMeansError):
+                revisions.append(await self._coordinators.call(GetRevision(), Revision, fail_fast=False))
+
+        async def store_encoding(index: int, members: Sequence[int]) -> None:
+            stored[index] = await writer.store_encoding(requests.INITIAL_CENTERS_KEY, members, encode)
+
         async with self._session.watch_revocations(), TaskScope() as scope:
-            groups = (await self._session.confirm_cluster()).groups
             writer = ShareWriter(self._session, scope, job_id, "centers")
-            stored = [await writer.store_encoding(requests.INITIAL_CENTERS_KEY, each, encode) for each in groups]
+            writer.open_connections(itertools.chain(*self._session.reported_groups))
+            groups = (await self._session.confirm_cluster()).groups
+            scope.start_task(read_revision())
+            for index, members in enumerate(groups):
+                scope.start_task(store_encoding(index, members))
+            await scope.wait_until(lambda: len(stored) == len(groups))
             await writer.wait_for_background_writes()
-        return tuple(encoding.create_message() for encoding in stored)
+        return tuple(stored[index].create_message() for index in range(len(groups))), next(iter(revisions), None)
 
     async def _wait_for_copy(self, status: JobStatus, source_name: str) -> None:
         """The job exists already, so a copy that outlasts the timeout is no error: it ends when the workers return."""

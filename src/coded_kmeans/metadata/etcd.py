@@ -4,16 +4,15 @@ Idempotent requests are hedged: when a member fails or is slow, the next one get
 majority of the members has returned the same contents at the same revision. Members answer from their own state, so
 that takes one round trip. All clients of a store must therefore have the same endpoints.
 
-A transaction is not idempotent. It is sent once, to a member that has just answered a read through its leader, so a
-member that was already stopped, paused or partitioned never makes its outcome unknown. Its outcome counts once a
-majority has its receipt.
+A transaction goes to a member that has just agreed with a majority. It takes effect at most once (`etcd_transaction`),
+so after an error or a delay a copy goes to a member that has a leader. Its outcome counts once a majority has it.
 """
 
 import asyncio
 import hashlib
-import secrets
+import math
 import ssl
-from base64 import b64decode, b64encode
+from base64 import b64decode
 from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequence
 
 import aiohttp
@@ -21,6 +20,7 @@ import msgspec
 
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.metadata.etcd_majority import MemberResponse, Message, find_majority, list_missing_reads
+from coded_kmeans.metadata.etcd_transaction import RECEIPT_REQUEST, Transaction, encode_bytes
 from coded_kmeans.metadata.interface import SUPPORTED_ETCD_RELEASES, Entry, KeyRange
 from coded_kmeans.metadata.keys import check_transaction, get_key_range
 from coded_kmeans.net.addresses import NO_ROUTES, Routes, parse_address, route_address
@@ -38,10 +38,10 @@ _PAGE_ENTRY_COUNT = 4096
 _RANGE_COUNT_PER_REQUEST = 64
 _HTTP_HEADER_BYTES = 1024
 """An upper bound for the headers of a request and its response."""
-_RESERVED_KEY = b"\xff"
-"""Not valid UTF-8, so it is outside every key range."""
-_RECEIPT_REQUEST: Message = {"key": b64encode(_RESERVED_KEY + b"receipt").decode()}
-"""Each transaction writes a random value to this key, whether or not its conditions hold."""
+_RECENT_READ_SECONDS = 0.25
+"""A transaction that starts within this time of a read's end needs no read of its own."""
+_COPY_DELAY_SECONDS = 0.5
+_MAXIMUM_COPY_COUNT = 3
 
 
 class _ResponseTooLargeError(Exception):
@@ -58,6 +58,10 @@ class EtcdStore:
         self._ssl_context, self._routes = ssl_context, routes
         self._cluster_id: str | None = None
         """That of the last response of a majority."""
+        self._revision, self._last_read_time = 0, -math.inf
+        """The latest revision that a majority has returned, and the end of the last read of `MetadataStore`."""
+        self._loss_count = 0
+        """How often a read has found the store replaced or rolled back."""
         self._session: aiohttp.ClientSession | None = None
         self._session_bytes = 0
         self._closing_tasks: set[asyncio.Task[None]] = set()
@@ -81,7 +85,7 @@ class EtcdStore:
                 response = await self._post_hedged("kv/txn", _set_revision(request, revision))
                 pages: Sequence[Message | None] = response.ranges
             except _ResponseTooLargeError:
-                response = await self._post_hedged("kv/range", _set_revision(_RECEIPT_REQUEST, revision))
+                response = await self._post_hedged("kv/range", _set_revision(RECEIPT_REQUEST, revision))
                 pages = [None] * len(chunk)
             revision = response.revision
             for (start, end), page in zip(chunk, pages, strict=True):
@@ -96,36 +100,18 @@ class EtcdStore:
         self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], lease: int | None = None
     ) -> int | None:
         check_transaction(conditions, writes)
-        operations = {key.encode(): value for key, value in writes.items()}
-        if lease is not None and all(value is None for value in writes.values()):
-            operations[_RESERVED_KEY] = b""  # etcd checks a lease only in a put.
-        request: Message = {
-            "compare": [
-                {"key": _encode_bytes(key.encode()), "target": "MOD", "result": "EQUAL", "mod_revision": str(revision)}
-                for key, revision in conditions.items()
-            ],
-            "success": [
-                {"request_delete_range": {"key": _encode_bytes(key)}}
-                if value is None
-                else {
-                    "request_put": {"key": _encode_bytes(key), "value": _encode_bytes(value), "lease": str(lease or 0)}
-                }
-                for key, value in operations.items()
-            ],
-            "failure": [],
-        }
-        for branch in ("success", "failure"):
-            receipt = _RECEIPT_REQUEST | {"value": _encode_bytes(secrets.token_bytes(16))}
-            request[branch] += [{"request_put": receipt}, {"request_range": _RECEIPT_REQUEST}]
-        endpoint, _ = await self._confirm_leader()
-        if not (response := await self._post(endpoint, "kv/txn", request)):
-            if lease is not None and await self.renew_lease(lease):
-                raise _create_divergence_error(endpoint)
-            return None
-        revision = int(response["header"]["revision"])
-        receipt = response["responses"][-1]["response_range"] | {"header": response["header"]}
-        await self._confirm_receipt(MemberResponse(endpoint, revision, receipt))
-        return revision if response.get("succeeded") else None
+        while True:
+            is_read_recent = asyncio.get_running_loop().time() < self._last_read_time + _RECENT_READ_SECONDS
+            endpoint = self._endpoints[0] if is_read_recent else (await self._confirm_leader())[0]
+            transaction = Transaction(conditions, writes, lease, self._revision)
+            endpoint, response = await self._send_transaction(endpoint, transaction.request)
+            if not response:
+                if lease is not None and await self.renew_lease(lease):
+                    raise _create_divergence_error(endpoint)
+                return None
+            revision, has_succeeded = await self._confirm_outcome(transaction, endpoint, response)
+            if has_succeeded is not None:
+                return revision if has_succeeded else None
 
     async def grant_lease(self, ttl_seconds: int) -> int:
         """Hedging may grant additional leases. They have no keys, and expire."""
@@ -163,7 +149,7 @@ class EtcdStore:
         """Return by endpoint whether it answers a linearizable read. If a majority answers, one must also agree."""
 
         async def read_receipts(reads: Iterable[tuple[str, int]]) -> list[MemberResponse]:
-            queries = (self._query_member(each, "kv/range", _RECEIPT_REQUEST, revision) for each, revision in reads)
+            queries = (self._query_member(each, "kv/range", RECEIPT_REQUEST, revision) for each, revision in reads)
             results = await asyncio.gather(*queries, return_exceptions=True)
             return [result for result in results if isinstance(result, MemberResponse)]
 
@@ -181,10 +167,46 @@ class EtcdStore:
             digest.update(msgspec.msgpack.encode(entry))
         return digest.digest()
 
-    async def _confirm_receipt(self, receipt: MemberResponse) -> None:
-        request = _set_revision(_RECEIPT_REQUEST, receipt.revision)
-        if receipt not in await self._collect_responses("kv/range", request, [receipt]):
-            raise _create_divergence_error(receipt.endpoint)
+    async def _send_transaction(self, endpoint: str, request: Message) -> tuple[str, Message]:
+        """Return the first response to any copy of `request`, and its endpoint. The first copy goes to `endpoint`."""
+        loss_count = self._loss_count
+
+        async def send_copy(endpoint: str | None) -> tuple[str, Message]:
+            endpoint = endpoint or (await self._confirm_leader())[0]
+            if self._loss_count != loss_count:
+                raise UnavailableError("the etcd store lost writes during a transaction")
+            return endpoint, await self._post(endpoint, "kv/txn", request)
+
+        copies = [asyncio.create_task(send_copy(endpoint))]
+        try:
+            while pending := [copy for copy in copies if not copy.done()]:
+                delay_seconds = len(copies) * _COPY_DELAY_SECONDS if len(copies) < _MAXIMUM_COPY_COUNT else None
+                await asyncio.wait(pending, timeout=delay_seconds, return_when=asyncio.FIRST_COMPLETED)
+                for copy in copies:
+                    if copy.done() and not isinstance(copy.exception(), UnavailableError):
+                        return copy.result()
+                if delay_seconds:
+                    copies.append(asyncio.create_task(send_copy(None)))
+            return copies[-1].result()
+        finally:
+            for copy in copies:
+                copy.cancel()
+            await asyncio.gather(*copies, return_exceptions=True)
+
+    async def _confirm_outcome(
+        self, transaction: Transaction, endpoint: str, response: Message
+    ) -> tuple[int, bool | None]:
+        """Return as `Transaction.parse_slot`, for the transaction's own write if a majority has one."""
+        message = response["responses"][-1]["response_range"] | {"header": response["header"]}
+        slot = MemberResponse(endpoint, int(response["header"]["revision"]), message)
+        request = _set_revision(transaction.slot_request, slot.revision)
+        if slot not in await self._collect_responses("kv/range", request, [slot]):
+            raise _create_divergence_error(endpoint)
+        while True:
+            revision, has_succeeded = transaction.parse_slot(slot.message)
+            if has_succeeded is not None or revision <= transaction.base_revision + 1:
+                return revision, has_succeeded
+            slot = await self._post_hedged("kv/range", _set_revision(transaction.slot_request, revision - 1))
 
     async def _confirm_leader(self) -> tuple[str, int]:
         """Return an endpoint that has the majority's last receipt and a leader with a quorum, and the Raft term.
@@ -193,7 +215,7 @@ class EtcdStore:
         """
         # Every majority includes one of these. The nearest member is among them.
         endpoints = {self._endpoints[0], *self._endpoints[1 + len(self._endpoints) // 2 :]}
-        responses = await self._collect_responses("kv/range", _RECEIPT_REQUEST, linearizable_endpoints=endpoints)
+        responses = await self._collect_responses("kv/range", RECEIPT_REQUEST, linearizable_endpoints=endpoints)
         response = next(each for each in responses if each.endpoint in endpoints)
         return response.endpoint, int(response.message["header"]["raft_term"])
 
@@ -217,7 +239,7 @@ class EtcdStore:
                 yield entry
             if not response.message.get("more") or (limit and entry_count >= limit):
                 return
-            request["key"], revision = _encode_bytes(entries[-1].key.encode() + b"\0"), response.revision
+            request["key"], revision = encode_bytes(entries[-1].key.encode() + b"\0"), response.revision
 
     async def _post_hedged(self, path: str, request: Message) -> MemberResponse:
         return (await self._collect_responses(path, request))[0]
@@ -236,7 +258,7 @@ class EtcdStore:
         if self._is_closed:
             raise UnavailableError("the etcd store is closed")
         member_count = len(self._endpoints) if (is_read := path.startswith("kv/")) else 1
-        responses = list(known_responses)
+        responses, minimum_revision = list(known_responses), 0 if "revision" in request else self._revision
         states = {each.endpoint: f"etcd {each.endpoint}: answered" for each in responses}
         unused_endpoints = iter([each for each in self._endpoints if each not in states])
         results: asyncio.Queue[MemberResponse | Exception] = asyncio.Queue()
@@ -295,14 +317,20 @@ class EtcdStore:
             self._endpoints = list(dict.fromkeys([*(each.endpoint for each in responses), *self._endpoints]))
         self._endpoints.sort(key=lambda endpoint: all(each.endpoint != endpoint for each in majority))
         if is_read:
-            self._check_cluster_id(majority[0].cluster_id)
+            self._record_revision(majority[0], minimum_revision)
+        if is_plain_read:
+            self._last_read_time = loop.time()
         return majority
 
-    def _check_cluster_id(self, cluster_id: str | None) -> None:
+    def _record_revision(self, response: MemberResponse, minimum_revision: int) -> None:
         """Fail the first request to a new store, because its revisions and leases are those of the previous one."""
-        previous_id, self._cluster_id = self._cluster_id, cluster_id
-        if previous_id not in (None, cluster_id):
-            raise UnavailableError(f"etcd cluster {cluster_id} has replaced cluster {previous_id}")
+        previous_id, self._cluster_id = self._cluster_id, response.cluster_id
+        is_replaced = previous_id not in (None, response.cluster_id)
+        if is_replaced or response.revision < minimum_revision:
+            self._revision, self._loss_count = 0, self._loss_count + 1
+        self._revision = max(self._revision, response.revision)
+        if is_replaced:
+            raise UnavailableError(f"etcd cluster {response.cluster_id} has replaced cluster {previous_id}")
 
     async def _query_member(self, endpoint: str, path: str, request: Message, revision: int) -> MemberResponse:
         """A positive `revision` is the one to read. The other fields of a request with `ranges` apply to each."""
@@ -375,7 +403,7 @@ async def _close_session_after(session: aiohttp.ClientSession, requests: set[asy
 
 def _create_range_request(start: bytes, end: bytes, limit: int | None = None) -> Message:
     page_size = min(limit or _PAGE_ENTRY_COUNT, _PAGE_ENTRY_COUNT)
-    return {"key": _encode_bytes(start), "range_end": _encode_bytes(end), "limit": page_size}
+    return {"key": encode_bytes(start), "range_end": encode_bytes(end), "limit": page_size}
 
 
 def _set_revision(request: Message, revision: int) -> Message:
@@ -391,7 +419,3 @@ def _decode_entries(page: Message) -> list[Entry]:
 
 def _create_divergence_error(endpoint: str) -> UnavailableError:
     return UnavailableError(f"etcd {endpoint} contradicts the other members; run `cluster up` on each member's host")
-
-
-def _encode_bytes(data: bytes) -> str:
-    return b64encode(data).decode()

@@ -1,6 +1,5 @@
 """`coded-kmeans job ...`"""
 
-import contextlib
 import dataclasses
 import sys
 from datetime import UTC, datetime, timedelta
@@ -13,7 +12,7 @@ from coded_kmeans.cli.job_argument import announce_job, resolve_job, resolve_job
 from coded_kmeans.cli.options import AsJson, JobFile, JobId, MetricsTimeout, Profile, Timeout, open_client
 from coded_kmeans.cli.output.formatting import format_time, print_json, print_table, read_json
 from coded_kmeans.cli.time_option import create_time_option
-from coded_kmeans.errors import CodedKMeansError, InvalidInputError
+from coded_kmeans.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from coded_kmeans.api.requests import JobStatus
@@ -43,9 +42,7 @@ def create_job(
             )
         job = dataclasses.replace(job, cutoff=datetime.now(UTC) + timedelta(hours=cutoff_hours))
     with open_client(profile) as client, show_progress("Creating the job"):
-        job_id = client.create_job(job)
-        with contextlib.suppress(CodedKMeansError):  # The job exists, so the command must print its id.
-            resolve_job(client, job_id)
+        job_id = client.create_job(job, on_status=announce_job)
     print(job_id)
 
 

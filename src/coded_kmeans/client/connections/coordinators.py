@@ -79,11 +79,16 @@ class CoordinatorPool:
         return response
 
     async def call_in_order(self, request: OrderedRequest, response_type: type[R], *, fail_fast: bool = True) -> R:
-        """As `call`, but no delayed copy of `request` takes effect after a later request about the same subject."""
+        """As `call`, but no delayed copy of `request` takes effect after a later request about the same subject.
+
+        The first attempt uses `request.revision`, if the caller has read one during the same operation.
+        """
+        revision = request.revision
         while True:
-            revision = await self.call(GetRevision(), Revision, fail_fast=fail_fast)
+            revision = revision or await self.call(GetRevision(), Revision, fail_fast=fail_fast)
             with contextlib.suppress(StaleRequestError):
                 return await self.call(replace(request, revision=revision), response_type, fail_fast=False)
+            revision = None
 
 
 class _CoordinatorCall(Generic[R]):

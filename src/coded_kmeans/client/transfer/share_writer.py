@@ -3,16 +3,18 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
+from coded_kmeans.api.cluster_requests import ClusterStatus
 from coded_kmeans.api.messages import Encoding
 from coded_kmeans.api.worker_requests import StoreShare
 from coded_kmeans.client.connections.peers import WorkerCall, check_quorum
 from coded_kmeans.client.connections.session import Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.coding.linear_checksum import create_trailer
+from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
@@ -50,6 +52,19 @@ class ShareWriter:
         self._background_bytes: dict[WorkerCall, int] = {}
         """The share sizes of the pending writes whose encoding has its quorum, oldest first."""
         self._receipt_count = 0
+        self._dialed_workers: set[int] = set()
+
+    def open_connections(self, worker_indexes: Iterable[int]) -> None:
+        """Start the handshakes, so that they overlap the requests that precede a share. A write reports any error."""
+
+        async def connect_worker(worker_index: int) -> None:
+            with contextlib.suppress(CodedKMeansError):
+                await self._session.get_worker(worker_index).connect()
+
+        for index in worker_indexes:
+            if index not in self._dialed_workers:
+                self._dialed_workers.add(index)
+                self._scope.start_task(connect_worker(index))
 
     async def store_encoding(
         self,
@@ -67,6 +82,7 @@ class ShareWriter:
             shares = encode()
             return shares, *commit(shares)
 
+        self.open_connections(worker_indexes)
         shares, encoding_id, commitments = await asyncio.to_thread(encode_and_commit)
         workers = await self._session.confirm_workers(worker_indexes)
         calls = [WorkerCall(worker, share.data.cast("B")) for worker, share in zip(workers, shares, strict=True)]
@@ -90,8 +106,17 @@ class ShareWriter:
         """Give responsive workers a grace period, which continues while they make progress."""
         if not self._pending_writes:
             return
-        status = await self._session.get_cluster_status(fail_fast=False)
-        responsive_workers = {self._session.get_worker(index) for index in status.responsive_workers}
+        statuses: list[ClusterStatus] = []
+
+        async def read_status() -> None:
+            statuses.append(await self._session.get_cluster_status(fail_fast=False))
+
+        status_task = self._scope.start_task(read_status())
+        await self._scope.wait_until(lambda: statuses or not self._pending_writes)
+        if not statuses:
+            status_task.cancel()
+            return
+        responsive_workers = {self._session.get_worker(index) for index in statuses[0].responsive_workers}
         calls = [call for call in self._pending_writes if call.worker in responsive_workers]
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(GRACE_MAXIMUM_SECONDS):
