@@ -138,6 +138,8 @@ class Attempt:
 class Scenario:
     """One task of a job, in `group`, of which `down_count` workers are stopped."""
 
+    position_count = None
+
     def __init__(self, group, kind, down_count, max_delay_ticks=2):
         self.max_delay_ticks = max_delay_ticks
         self.group, self.kind, self.down_count = group, kind, down_count
@@ -220,7 +222,7 @@ class Scenario:
     def run_attempt(self, memory=None, intercept_message=None, entropy_seed=0):
         """Attempts with the same `entropy_seed` send the same messages in the same order, unless there is a fault."""
         faults = Faults(max_delay_ticks=self.max_delay_ticks, stopped_positions=self.stopped_positions)
-        network = _IndependentNetwork(self.group, 0, faults, self.group_count)
+        network = _IndependentNetwork(self.group, 0, faults, self.group_count, self.position_count)
         network.objects = self.objects
         network.intercept_message = intercept_message or (lambda message: bytearray(message.payload))
         monitor = FactorMonitor(self.group)

@@ -150,9 +150,9 @@ class Network:
     stops only its worker, and the attempt ends when no quorum is left.
     """
 
-    def __init__(self, group, seed=0, faults=NO_FAULTS, group_count=1):
+    def __init__(self, group, seed=0, faults=NO_FAULTS, group_count=1, position_count=None):
         self.group, self.faults = group, faults
-        self.positions = range(group_count * group.size)
+        self.positions = range(position_count or group_count * group.size)
         incarnations = [position.to_bytes(8) for position in self.positions]
         self.plan = SimpleNamespace(attempt_id=bytes(16), workers=self.positions, incarnations=incarnations)
         self.stopped_positions = set(faults.stopped_positions)

@@ -5,7 +5,8 @@ from typing import Literal, TypeAlias
 import msgspec
 
 from coded_kmeans.api.messages import Message
-from coded_kmeans.lloyd.layout import CountRanges
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.lloyd.layout import CountRanges, ShareKind
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.release import ReleaseRule
 from coded_kmeans.mpc.masks.format import MaskFormat
@@ -273,6 +274,31 @@ class RepairTask(Message, frozen=True, tag="repair"):
     """Whether `senders` first check their staged shares. Any later failure is then a worker's fault."""
 
 
+class ResultPart(msgspec.Struct, frozen=True, array_like=True):
+    """One stored result of a ResultTransferTask."""
+
+    kind: ShareKind
+    input: str
+    output_prefix: str
+    """The attempt's id completes the name of the output."""
+    row_counts: tuple[int, ...] = ()
+    """For labels, those of the batch's segments."""
+
+
+class ResultTransferTask(Message, frozen=True, tag="result-transfer"):
+    """Reshares `parts`, which have one field, to a group of another shape. Only `decoding_count` must hold them."""
+
+    parameters: JobParameters
+    parts: tuple[ResultPart, ...]
+    receiving_group: GroupParameters
+    receivers: tuple[int, ...]
+    """The position in the plan of each point of `receiving_group`. A member of both groups has one position."""
+
+    @property
+    def inputs(self) -> tuple[str, ...]:
+        return tuple(part.input for part in self.parts)
+
+
 def describe_missing_checksum(name: str) -> str:
     """Return the reason with which a sender fails a RepairTask that has too few senders for object `name`."""
     return f"too few senders can check object {name}, which has no linear checksum"
@@ -281,4 +307,4 @@ def describe_missing_checksum(name: str) -> str:
 SlicedTask: TypeAlias = AssignTask | ValidateTask | PrepareTask
 StartTask: TypeAlias = SampleTask | OrderTask | PackTask | SeedTask | ReseedTask | PerturbTask | CopyTask
 JobTask: TypeAlias = AssignTask | JoinTask | UpdateTask | TransferTask | ValidateTask | StartTask
-Task: TypeAlias = JobTask | PrepareTask | RepairTask
+Task: TypeAlias = JobTask | PrepareTask | RepairTask | ResultTransferTask

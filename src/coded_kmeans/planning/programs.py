@@ -19,6 +19,7 @@ from coded_kmeans.api.tasks import (
     PrepareTask,
     RepairTask,
     ReseedTask,
+    ResultTransferTask,
     SampleTask,
     SeedTask,
     StartTask,
@@ -74,6 +75,7 @@ from coded_kmeans.mpc.primitives.reshare import transfer
 from coded_kmeans.mpc.runtime.deferred_input import defer_read
 from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, rearrange
 from coded_kmeans.mpc.runtime.session import ProtocolError
+from coded_kmeans.planning.result_transfers import add_result_transfer
 from coded_kmeans.planning.seeding import add_start_task, read_flags
 
 Outputs: TypeAlias = dict[ObjectKind, Sharing]
@@ -243,6 +245,8 @@ def clear_caches() -> None:
 
 def _create_program(group: GroupParameters, task: Task) -> Program:
     """A repair and a validation check their inputs themselves, and a preparation has none."""
+    if isinstance(task, ResultTransferTask):  # It has surplus answers in every group.
+        return Program(group)
     if group.surplus_count or isinstance(task, PrepareTask | RepairTask | ValidateTask):
         return Program(group, verifies_products=not group.surplus_count)
     return RecomputingProgram(group)
@@ -268,6 +272,10 @@ def build_program(group: GroupParameters, task: Task, format_name: Callable[[Obj
             program.outputs = {f"{format_name('mask')}-{index}": mask for index, mask in enumerate(masks)}
         case RepairTask():
             program.outputs = _add_repair(program, task)
+        case ResultTransferTask():
+            suffix = format_name("labels").rpartition("-")[2]
+            results = zip(task.parts, add_result_transfer(program, task), strict=True)
+            program.outputs = {part.output_prefix + suffix: values for part, values in results}
         case ValidateTask():
             program.outputs = _add_validation(program, task)
     program.outputs |= {format_name(kind): values for kind, values in outputs.items()}

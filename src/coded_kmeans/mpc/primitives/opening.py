@@ -59,19 +59,20 @@ def compress(values: Sharing, sample: Callable[..., Sharing] = sample_challenge)
 
 def _broadcast(values: Sharing, inspect: Callable[[Session, Codeword, Array], None], answer_count: int = 0) -> None:
     """Have each holder of `values` send its shares to its whole group, and pass the answers to `inspect`."""
-    group = values.program.group
+    group, positions = values.program.group, values.program.positions
     if values.degree > group.degree:
         raise ValueError(f"an opening of degree {values.degree} would reveal the high coefficients of a product")
 
     async def run(session: Session, step: Step, shares: Array | None) -> list[Array | None]:
         if shares is not None:
-            session.send(step, 0, ((position, np.ascontiguousarray(shares)) for position in session.members))
-            code = get_code(values.field, group)
-            inspect(
-                session,
-                await receive_codeword(session, step, 0, code, values.degree, answer_count=answer_count),
-                shares,
+            session.send(
+                step, 0, ((position, np.ascontiguousarray(shares)) for position in positions or session.members)
             )
+            code = get_code(values.field, group)
+            codeword = await receive_codeword(
+                session, step, 0, code, values.degree, answer_count=answer_count, positions=positions
+            )
+            inspect(session, codeword, shares)
         return []
 
     values.program.add_operation(run, [values], [], [Hop(group.size - 1, values.size * values.field.dtype.itemsize)])

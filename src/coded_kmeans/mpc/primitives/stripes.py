@@ -26,14 +26,19 @@ TO_KINGS, FROM_KINGS = 0, 1
 class StripeExchange:
     """The hops that carry `values` to the kings and back. Pads have `degree`, which must not be below the values'."""
 
-    def __init__(self, values: Sharing, degree: int, pool_type: type[PadPool], bit_transposed: bool) -> None:
+    def __init__(
+        self, values: Sharing, degree: int, pool_type: type[PadPool], bit_transposed: bool, stripe_count: int = 0
+    ) -> None:
+        """The default `stripe_count` is K. Each stripe fewer gives the receivers a further surplus answer."""
         self._values, self._pool_type, self._bit_transposed = values, pool_type, bit_transposed
         if values.degree > degree:
             raise ValueError(f"pads of degree {degree} cannot mask values of degree {values.degree}")
         self.group, self.degree = values.program.group, degree
         self.code = get_code(values.field, self.group)
+        self.stripe_count = stripe_count or self.group.stripe_count
+        self.stripe_degree = self.group.privacy_threshold + self.stripe_count - 1
         alignment = 8 // values.field.dtype.itemsize
-        self.width = max(-(-values.size // (self.group.stripe_count * alignment)), 1) * alignment
+        self.width = max(-(-values.size // (self.stripe_count * alignment)), 1) * alignment
         self.message_bytes = self.width * values.field.dtype.itemsize
         self.hops: list[Hop] = []
 
@@ -54,7 +59,7 @@ class StripeExchange:
 
         def encode_stripes() -> list[tuple[int, Array]]:
             code, count = self.code, self.group.privacy_threshold
-            stripes = split_rows(shares, self.width, self.group.stripe_count)
+            stripes = split_rows(shares, self.width, self.stripe_count)
             dense_points = code.worker_points[:count] + code.worker_points[count + len(stripes) :]
             multiply = functools.partial(code.field.matmul, bit_transposed=self._bit_transposed)
             dense = multiply(
@@ -86,7 +91,7 @@ class StripeExchange:
         self, session: Session, step: Step, hop: int = FROM_KINGS, own_inbox: Shares | None = None, row_count: int = 1
     ) -> Array:
         """Return stripes[stripe, :] of the kings' answers, each of `row_count` times `width` elements."""
-        code, degree = self.code, self.group.product_degree
+        code, degree = self.code, self.stripe_degree
         if own_inbox:
             answers = Codeword(code, degree, own_inbox, step.stage)
         else:
@@ -94,7 +99,7 @@ class StripeExchange:
 
         def decode_stripes() -> Array:
             count, values = self.group.privacy_threshold, answers.complete(code.worker_points[: degree + 1])
-            offsets = code.field.subtract(0, code.get_stripe_offsets(self.group.stripe_count))
+            offsets = code.field.subtract(0, code.get_stripe_offsets(self.stripe_count))
             stripes = code.field.matmul(
                 offsets, values[:count], bit_transposed=answers.bit_transposed, addends=values[count:]
             )

@@ -34,10 +34,14 @@ class Codeword:
     stage: str
     bit_transposed: bool = False
     """Whether the polynomials are those of the answers' bit-transposed bytes. Results are transposed back."""
+    positions: Points = ()
+    """As `Program.positions`."""
 
     @property
     def points(self) -> Points:
         """The evaluation point of each answer."""
+        if self.positions:
+            return tuple(map(self.positions.index, self.answers))
         size = self.code.group.size
         return tuple([position % size for position in self.answers])
 
@@ -72,7 +76,8 @@ class Codeword:
 
     def verify_own_share(self, session: Session, shares: Array) -> None:
         """Raise ProtocolError unless the answers are consistent, and this worker's `shares` agree with them."""
-        if not np.array_equal(self.evaluate((session.members.index(session.position),))[0], shares):
+        point = (self.positions or session.members).index(session.position)
+        if not np.array_equal(self.evaluate((point,))[0], shares):
             raise session.create_self_check_error(f"a share in the {self.code.field.name} field")
 
     def complete(self, targets: Points) -> list[Buffer]:
@@ -107,18 +112,19 @@ async def receive_codeword(
     bit_transposed: bool = False,
     answer_count: int = 0,
     has_checksums: bool = False,
+    positions: Points = (),
 ) -> Codeword:
     """Return the answers of `hop` once `answer_count` have arrived from anyone.
 
     The default is `degree + 1 + max(E, 1)`, or Q if that is less. `has_checksums` refers to `append_checksum`.
     """
     inbox, checked_count = session.inboxes[step.get_tag(hop)], max(degree + 1 + SURPLUS_COUNT, answer_count)
-    required_count = min(degree + 1 + max(session.group.surplus_count, 1), session.group.quorum)
+    required_count = min(degree + 1 + max(code.group.surplus_count, 1), code.group.quorum)
 
     def create_codeword(answers: list[tuple[int, Payload]]) -> Codeword:
         if has_checksums:
             answers = [(sender, remove_checksum(payload, sender, step.stage)) for sender, payload in answers]
-        return Codeword(code, degree, dict(answers), step.stage, bit_transposed)
+        return Codeword(code, degree, dict(answers), step.stage, bit_transposed, positions)
 
     await inbox.wait_for_count(answer_count or required_count)
     codeword = create_codeword(sorted(inbox.messages.items())[:checked_count])

@@ -8,6 +8,7 @@ An operation is declared once, by `Program.add_operation`: its inputs, its outpu
 among the steps is its step number. The cost of a program is the sum of the declared hops.
 """
 
+import copy
 import functools
 import math
 from collections.abc import Awaitable, Callable, Iterable, Sequence
@@ -17,6 +18,7 @@ from typing import Any, Literal, TypeAlias
 import numpy as np
 
 from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.lagrange import Points
 from coded_kmeans.fields.field import Array, Field
 from coded_kmeans.mpc.runtime.cost import Cost, Hop, SliceMemory, add_hops
 from coded_kmeans.mpc.runtime.deal import Deal
@@ -135,6 +137,8 @@ class Program:
 
     def __init__(self, group: GroupParameters, verifies_products: bool = False) -> None:
         self.group = group
+        self.positions: Points = ()
+        """The position of the worker at each point of `group`. Empty if that is `Session.members`."""
         self.verifies_products = verifies_products
         """Whether the checks of `primitives.recomputation` replace the syndromes that a group with E = 0 lacks."""
         self.differences: list[Sharing] = []
@@ -148,6 +152,12 @@ class Program:
         self.stage = "read"
         """The label, in metrics and errors, of the operations that are added next."""
         self.slice_memory = SliceMemory()
+
+    def create_receiver_view(self, group: GroupParameters, positions: Points) -> "Program":
+        """Return a program for the sharings of `group` at `positions`. It appends to this one, and must not deal."""
+        view = copy.copy(self)
+        view.group, view.positions = group, positions
+        return view
 
     def add_operation(
         self,

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple, Protocol, TypeAlias, TypeVar
 
 import msgspec
 
-from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.group import POINT_COUNT, GroupParameters
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.random import RandomStream
@@ -44,7 +44,7 @@ class ProtocolError(CodedKMeansError):
 
 
 class Channel(Protocol):
-    """A worker's environment. Positions `0 .. n - 1` are the group; `n .. 2 n - 1` are a receiving group."""
+    """A worker's environment. Positions `0 .. n - 1` are the group; the further ones belong to a receiving group."""
 
     def send(self, tag: bytes, messages: Iterable[tuple[int, Payload]], stage: str) -> None:
         """Send payloads to positions without blocking."""
@@ -170,7 +170,7 @@ class Session:
         """Those that the arbiter has reported as having left the attempt. They get no further message."""
         self.remaining_fraction = 1.0
         """Of the traffic of the program's operations. It depends on no secret."""
-        self._latest_steps = [-1] * (2 * group.size)
+        self._latest_steps = [-1] * (group.size + POINT_COUNT)
         """The latest step that each position is known to have begun."""
         self._plan_digest, self._digest = plan_digest, plan_digest[:DIGEST_BYTES]
         self._stage = ""
