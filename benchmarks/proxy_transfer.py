@@ -29,7 +29,7 @@ def measure_transfers(row_count: int, proxy_urls: list[str]) -> None:
         for url in ["", *proxy_urls] * ROUND_COUNT:
             proxy, job_id = Proxy.parse_url(url) if url else None, admin.create_job(job)
             # HTTPS_PROXY would not apply to the cluster's loopback addresses.
-            with mock.patch("coded_kmeans.client.async_client.select_proxy", return_value=proxy):
+            with mock.patch("coded_kmeans.client.connections.configurations.select_proxy", return_value=proxy):
                 uploader, downloader = (Client(launcher.directory / "profiles/a.toml") for _ in range(2))
             with uploader, downloader:
                 started_at, progress_times = time.monotonic(), {}

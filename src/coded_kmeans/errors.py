@@ -29,6 +29,10 @@ class StaleRequestError(RefusedError):
     """A later request has preceded this copy of a request. The client may send it with a new revision."""
 
 
+class ShapeReplacedError(RefusedError):
+    """The shares of a request are for groups that a reconfiguration has replaced."""
+
+
 class MissedCutoffError(RefusedError):
     """`participate` found its job closed without the holder's rows. The CLI exits with status 3."""
 

@@ -14,6 +14,7 @@ from coded_kmeans.api import control, requests
 from coded_kmeans.api.audit import ListAuditEntries
 from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.messages import Encoding, GetRevision
+from coded_kmeans.api.reconfiguration_requests import GetConfiguration, GetReconfigurationStatus, StoreConfiguration
 from coded_kmeans.api.requests import (
     ChangeJob,
     CreateJob,
@@ -122,6 +123,9 @@ def build_request_matrix(cluster, job_id):
         (WORKER, StoreShare(UNKNOWN_JOB, "centers", TOKEN, TOKEN), admin),
         (WORKER, ReadCenters(job_id, 1), holder),
         (WORKER, ReadLabels(job_id, 1, list_segment_names(cluster, HOLDER_A, job_id)), holder),
+        (COORDINATOR, GetReconfigurationStatus(), admin),
+        *((server, GetConfiguration(), clients) for server in (COORDINATOR, WORKER)),
+        *((server, StoreConfiguration(b""), clients) for server in (COORDINATOR, WORKER)),
         (WORKER, GetMetrics(), admin),
         (WORKER, ConfirmRevocations(()), admin),
     ]

@@ -11,7 +11,7 @@ JobAction: TypeAlias = Literal["create", "extend", "exclude", "seal", "cancel", 
 """Every holder may read these entries. They contain only what a job's status shows to it."""
 HolderAction: TypeAlias = Literal["upload", "reject_upload", "withdraw", "request_download"]
 """Of the holders, only the one that the entry concerns may read it."""
-ClusterAction: TypeAlias = Literal["revoke", "replace_worker", "readmit_worker", "restore", "reconcile"]
+ClusterAction: TypeAlias = Literal["revoke", "replace_worker", "readmit_worker", "reconfigure", "restore", "reconcile"]
 """Only administrators may read these entries."""
 InternalAction: TypeAlias = Literal["increase_version"]
 """No listing shows these entries. Each claims state versions of a job, so that no dropped change seems to have them."""

@@ -63,6 +63,7 @@ class ClusterStatus(Message, frozen=True):
     """By index, why a responsive worker cannot store shares."""
     sites: tuple[SiteStatus, ...] = ()
     """Only administrators receive them."""
+    configuration_number: int = 0
 
     @property
     def worker_indexes(self) -> set[int]:

@@ -13,6 +13,7 @@ from coded_kmeans.api.holder_minimums import MAXIMUM_HOLDER_COUNT, HolderCount
 from coded_kmeans.api.job_references import IDENTIFIER_PATTERN, JobAction, JobName
 from coded_kmeans.api.messages import Encoding, GetRevision, Groups, Message, Revision
 from coded_kmeans.api.objects import JobId, Token
+from coded_kmeans.api.reconfiguration_requests import GetConfiguration, GetReconfigurationStatus, StoreConfiguration
 from coded_kmeans.api.upload_requests import UnfinishedUpload, UploadReceipt, UploadRequest
 from coded_kmeans.lloyd.layout import ReleaseKind
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -216,6 +217,8 @@ class CreateJob(Message, frozen=True):
     minimum_holder_count: HolderCount = 1
     column_digest: Token | None = None
     """The `BeginUpload.column_digest` that `initial_centers` require, if they come from a table or a download."""
+    shape_number: int = 0
+    """That of the shares in `initial_centers`."""
     revision: Revision | None = None
 
 
@@ -274,4 +277,7 @@ CoordinatorRequest: TypeAlias = (
     | ReplaceWorker
     | ReadmitWorker
     | AddRevocations
+    | GetConfiguration
+    | StoreConfiguration
+    | GetReconfigurationStatus
 )

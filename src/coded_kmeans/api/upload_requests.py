@@ -49,6 +49,8 @@ class UploadSettings(Message, frozen=True):
     withdrawal_count: int
     uploads_without_digest: tuple[StoredUpload, ...] = ()
     """The caller's uploads from release 0.1.0. They have no `content_digest`, so only the caller can compare rows."""
+    configuration_number: int = 0
+    """The job's."""
 
 
 class BeginUpload(Message, frozen=True):

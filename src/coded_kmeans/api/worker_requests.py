@@ -6,6 +6,7 @@ import msgspec
 
 from coded_kmeans.api.messages import Message
 from coded_kmeans.api.objects import EncodingId, JobId, Token
+from coded_kmeans.api.reconfiguration_requests import GetConfiguration, StoreConfiguration
 
 
 class StoreShare(Message, frozen=True):
@@ -66,4 +67,6 @@ class WorkerMetrics(Message, frozen=True):
     """Differs between two snapshots if the process was restarted."""
 
 
-WorkerRequest: TypeAlias = StoreShare | ReadCenters | ReadLabels | ConfirmRevocations | GetMetrics
+WorkerRequest: TypeAlias = (
+    StoreShare | ReadCenters | ReadLabels | ConfirmRevocations | GetMetrics | GetConfiguration | StoreConfiguration
+)

@@ -6,7 +6,6 @@ import functools
 import itertools
 import logging
 import os
-import resource
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from datetime import datetime
@@ -35,6 +34,7 @@ from coded_kmeans.api.upload_requests import (
 )
 from coded_kmeans.api.worker_requests import GetMetrics, WorkerMetrics
 from coded_kmeans.client.callbacks import run_callback
+from coded_kmeans.client.connections.configurations import ProfileConfigurations
 from coded_kmeans.client.connections.operations import run_as_operation
 from coded_kmeans.client.connections.peers import generate_backoff_delays
 from coded_kmeans.client.connections.revocation_copies import store_revocations
@@ -59,14 +59,13 @@ from coded_kmeans.errors import (
     NotFoundError,
     PermissionDeniedError,
     RefusedError,
+    ShapeReplacedError,
     UnavailableError,
 )
 from coded_kmeans.lloyd.layout import encode_centers
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.quantization import quantize_rows
 from coded_kmeans.net.interface import Network
-from coded_kmeans.net.proxy import select_proxy
-from coded_kmeans.net.tls import TlsNetwork
 
 if TYPE_CHECKING:
     from coded_kmeans.client.verification import Verification
@@ -86,6 +85,7 @@ class AsyncClient:
 
     `fingerprint_key` is a secret of the holder. It must be the same for an upload and its retry.
     `revocation_file` keeps the revocations that the client learns for later processes.
+    With `configurations`, the client follows the signed changes of `cluster`.
     The holder's rows take part in no job that is below `minimums`.
     A `job_id` argument may also be NAME@YYYY-MM-DD, a bare name or `latest`; see `find_job`.
     """
@@ -99,8 +99,9 @@ class AsyncClient:
         *,
         revocation_file: Path | None = None,
         minimums: HolderMinimums = NO_MINIMUMS,
+        configurations: ProfileConfigurations | None = None,
     ) -> None:
-        self._session = Session(cluster, network, timeout_seconds, revocation_file)
+        self._session = Session(cluster, network, timeout_seconds, revocation_file, configurations)
         self._coordinators, self._peer_certificates = self._session.coordinator_pool, network.peer_certificates
         self._uploader = Uploader(self._session, fingerprint_key, minimums)
         self._profile: Path | None = None
@@ -109,10 +110,8 @@ class AsyncClient:
     def load_profile(cls, profile: str | os.PathLike[str], timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> Self:
         """Return a client that connects over TLS with the credentials of the `profile` file, and uses HTTPS_PROXY."""
         credentials = load_config(Path(profile), Profile)
-        cluster = load_config(credentials.cluster, ClusterConfig)
-        paths = credentials.ca_certificate, credentials.certificate, credentials.private_key
-        network = TlsNetwork(*paths, select_proxy, routes=credentials.create_routes(cluster))
-        _raise_open_file_limit(len(cluster.worker_addresses) + len(cluster.coordinator_addresses))
+        configurations = ProfileConfigurations(credentials)
+        cluster, network = configurations.open_network()
         key_path = credentials.private_key
         client = cls(
             cluster,
@@ -121,6 +120,7 @@ class AsyncClient:
             timeout_seconds,
             revocation_file=get_revocation_path(key_path),
             minimums=credentials.minimums,
+            configurations=configurations,
         )
         client._profile = Path(profile).absolute()
         return client
@@ -148,8 +148,19 @@ class AsyncClient:
         check_job_limits(job.parameters, self._session.group, row_count=1)
         if job.required_holders and self._profile:
             await check_required_holders(job.required_holders, self._profile, self.list_jobs)
+        try:
+            status = await self._submit_job(job)
+        except ShapeReplacedError:  # A reconfiguration has ended since the initial centers were encoded.
+            status = await self._submit_job(job)
+        if on_status is not None:
+            await run_callback(on_status, status)
+        if job.initial_centers_from_job is not None:
+            await self._wait_for_copy(status, job.initial_centers_from_job)
+        return status.job_id
+
+    async def _submit_job(self, job: JobSpec) -> JobStatus:
         job_id = os.urandom(8).hex()
-        encodings, revision = await self._store_initial_centers(job_id, job)
+        encodings, shape_number, revision = await self._store_initial_centers(job_id, job)
         cutoff = job.cutoff.timestamp() if job.cutoff else None
         request = requests.CreateJob(
             job_id,
@@ -164,20 +175,16 @@ class AsyncClient:
             job.minimum_holder_count,
             job.column_digest,
         )
-        request = msgspec.structs.replace(request, revision=revision)
-        status = await self._coordinators.call_in_order(request, JobStatus, fail_fast=False)
-        if on_status is not None:
-            await run_callback(on_status, status)
-        if job.initial_centers_from_job is not None:
-            await self._wait_for_copy(status, job.initial_centers_from_job)
-        return job_id
+        request = msgspec.structs.replace(request, shape_number=shape_number, revision=revision)
+        return await self._coordinators.call_in_order(request, JobStatus, fail_fast=False)
 
-    async def _store_initial_centers(self, job_id: str, job: JobSpec) -> tuple[tuple[Encoding, ...], Revision | None]:
-        """Return an encoding for each group, and a revision of the store that was read meanwhile."""
+    async def _store_initial_centers(
+        self, job_id: str, job: JobSpec
+    ) -> tuple[tuple[Encoding, ...], int, Revision | None]:
+        """Return each group's encoding, their shape's number, and a revision of the store that was read meanwhile."""
         if job.initial_centers is None:
-            return (), None
+            return (), 0, None
         centers = quantize_rows(job.initial_centers, job.parameters, "initial_centers")
-        encode = functools.partial(encode_centers, centers, self._session.group)
         stored: dict[int, StoredEncoding] = {}
         revisions: list[Revision] = []
 
@@ -189,7 +196,8 @@ class AsyncClient:
             stored[index] = await writer.store_encoding(requests.INITIAL_CENTERS_KEY, members, encode)
 
         async with self._session.watch_revocations(), TaskScope() as scope:
-            writer = ShareWriter(self._session, scope, job_id, "centers")
+            encode = functools.partial(encode_centers, centers, self._session.group)
+            writer = ShareWriter(self._session, scope, job_id, "centers", number := self._session.cluster.shape_number)
             writer.open_connections(itertools.chain(*self._session.reported_groups))
             groups = (await self._session.confirm_cluster()).groups
             scope.start_task(read_revision())
@@ -197,7 +205,11 @@ class AsyncClient:
                 scope.start_task(store_encoding(index, members))
             await scope.wait_until(lambda: len(stored) == len(groups))
             await writer.wait_for_background_writes()
-        return tuple(stored[index].create_message() for index in range(len(groups))), next(iter(revisions), None)
+        return (
+            tuple(stored[index].create_message() for index in range(len(groups))),
+            number,
+            next(iter(revisions), None),
+        )
 
     async def _wait_for_copy(self, status: JobStatus, source_name: str) -> None:
         """The job exists already, so a copy that outlasts the timeout is no error: it ends when the workers return."""
@@ -623,12 +635,3 @@ def _convert_time(name: str, value: object) -> float:
 
 def _ignore_event(*_: object) -> None:
     pass
-
-
-def _raise_open_file_limit(connection_count: int) -> None:
-    """Add `connection_count` to the soft limit, so that any number of clients leaves the application its own files."""
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if soft_limit != hard_limit:
-        maximum_limit = soft_limit + connection_count if hard_limit == resource.RLIM_INFINITY else hard_limit
-        with contextlib.suppress(OSError, ValueError):  # macOS has a lower maximum than its hard limit.
-            resource.setrlimit(resource.RLIMIT_NOFILE, (min(soft_limit + connection_count, maximum_limit), hard_limit))

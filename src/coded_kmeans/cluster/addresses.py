@@ -2,6 +2,7 @@
 
 import secrets
 import socket
+from collections.abc import Sequence
 from itertools import islice
 
 from coded_kmeans.errors import CodedKMeansError
@@ -11,17 +12,23 @@ _PORTS = range(10_000, 32_768)
 """Below the default ephemeral port ranges of Linux and macOS."""
 
 
-def allocate_addresses(count: int) -> list[str]:
-    """Return `count` unused `host:port` addresses on one loopback host.
+def allocate_addresses(count: int, used_addresses: Sequence[str] = ()) -> list[str]:
+    """Return `count` unused `host:port` addresses on one loopback host, which is that of any `used_addresses`.
 
     The host is random within 127.0.0.0/8, so the ports stay unused while the cluster is down: other clusters have
     other hosts, and outgoing connections originate from 127.0.0.1. Where only 127.0.0.1 exists, that is the host.
     """
     host = "127." + ".".join(str(2 + secrets.randbelow(253)) for _ in range(3))
-    if not _can_bind(host, 0):
+    if used_addresses:
+        host = get_host(used_addresses[0])
+    elif not _can_bind(host, 0):
         host = "127.0.0.1"
     offset = secrets.randbelow(len(_PORTS))
-    ports = (port for port in (*_PORTS[offset:], *_PORTS[:offset]) if _can_bind(host, port))
+    ports = (
+        port
+        for port in (*_PORTS[offset:], *_PORTS[:offset])
+        if f"{host}:{port}" not in used_addresses and _can_bind(host, port)
+    )
     addresses = [f"{host}:{port}" for port in islice(ports, count)]
     if len(addresses) < count:
         raise CodedKMeansError(f"{count} ports are required on {host}, but only {len(addresses)} are unused")

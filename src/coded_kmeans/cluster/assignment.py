@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -16,6 +16,11 @@ from coded_kmeans.planning.timing import PAUSED_PERCENT, count_paused_workers
 class WorkerSlot(NamedTuple):
     host: Host
     port_offset: int
+
+    @property
+    def ordinal(self) -> int:
+        """Its index among the processes of its role on the host."""
+        return max(self.port_offset - WORKER_PORT_OFFSET, 0)
 
 
 _SPREAD_KEYS: tuple[Callable[[WorkerSlot], str], ...] = (
@@ -87,11 +92,11 @@ def assign_workers(
 ) -> Assignment:
     """With `fault_threshold=None`, choose the lowest one with which a job survives any site and the paused workers."""
     if fault_threshold is not None:
-        return _assign_groups(inventory, privacy_threshold, fault_threshold, group_size)
+        return assign_groups(inventory, privacy_threshold, fault_threshold, group_size)
     assignment, first_error = None, None
     for candidate in range(1, POINT_COUNT // 3):
         try:
-            assignment = _assign_groups(inventory, privacy_threshold, candidate, group_size)
+            assignment = assign_groups(inventory, privacy_threshold, candidate, group_size)
         except InvalidInputError as error:  # Another threshold may select another group size.
             first_error = first_error or error
             continue
@@ -106,13 +111,22 @@ def assign_workers(
     )
 
 
-def _assign_groups(
-    inventory: Inventory, privacy_threshold: int, fault_threshold: int, group_size: int | None
+def assign_groups(
+    inventory: Inventory,
+    privacy_threshold: int,
+    fault_threshold: int,
+    group_size: int | None,
+    group_count: int | None = None,
+    usable_workers: Collection[WorkerSlot] | None = None,
 ) -> Assignment:
+    """By default, form as many groups as the inventory's workers allow."""
     hosts = inventory.hosts
-    counts = Counter(host.operator_name for host in hosts for _ in range(host.workers))
-    group, group_count = choose_groups(counts.total(), privacy_threshold, fault_threshold, group_size, counts.values())
-    members, spares = _select_spares(inventory, group.size * group_count, privacy_threshold * group_count)
+    workers = [WorkerSlot(host, WORKER_PORT_OFFSET + index) for host in hosts for index in range(host.workers)]
+    workers = [each for each in workers if usable_workers is None or each in usable_workers]
+    counts = Counter(worker.host.operator_name for worker in workers)
+    thresholds = privacy_threshold, fault_threshold
+    group, group_count = choose_groups(len(workers), *thresholds, group_size, counts.values(), group_count)
+    members, spares = _select_spares(inventory, workers, group.size * group_count, privacy_threshold * group_count)
     host_indexes = {host.address: index for index, host in enumerate(hosts)}
     operator_indexes = {host.operator_name: index for index, host in enumerate(hosts)}
     members.sort(key=lambda worker: (operator_indexes[worker.host.operator_name], host_indexes[worker.host.address]))
@@ -131,7 +145,7 @@ def _assign_groups(
 
 
 def _select_spares(
-    inventory: Inventory, member_count: int, operator_limit: int
+    inventory: Inventory, workers: Sequence[WorkerSlot], member_count: int, operator_limit: int
 ) -> tuple[list[WorkerSlot], list[WorkerSlot]]:
     """Return `member_count` members, and the spares.
 
@@ -139,8 +153,7 @@ def _select_spares(
     operator, and a host with a coordinator or etcd.
     """
     control_hosts = {*inventory.coordinator_hosts, *inventory.etcd_hosts}
-    hosts = sorted(inventory.hosts, key=control_hosts.__contains__)
-    members = [WorkerSlot(host, WORKER_PORT_OFFSET + index) for host in hosts for index in range(host.workers)]
+    members = sorted(workers, key=lambda worker: worker.host in control_hosts)
     site_counts, operator_counts = (Counter(map(key, members)) for key in _SPREAD_KEYS)
 
     def rank_worker(index: int) -> tuple[bool, int, int, int]:

@@ -7,14 +7,20 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
 
+import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.signed_configuration import create_signed_content
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import SERIAL_RANDOM_BITS
+from coded_kmeans.net.signatures import create_signature
+from coded_kmeans.net.signatures import load_certificates as load_certificates
+from coded_kmeans.net.signatures import load_key as load_key
 from coded_kmeans.storage.files import write_private_file
 
 MAXIMUM_CLOCK_SKEW = datetime.timedelta(days=1)
@@ -51,6 +57,10 @@ class CertificateAuthority:
         """Write the authority's certificate and private key as PEM. The key has mode 0600."""
         _write_key_pair(self._certificate, self._private_key, certificate_path, key_path)
 
+    def sign_configuration(self, cluster: ClusterConfig) -> ClusterConfig:
+        signature = create_signature(self._private_key, create_signed_content(cluster))
+        return msgspec.structs.replace(cluster, signature=signature)
+
     def issue(self, identity: Identity, certificate_path: Path, key_path: Path, hosts: Sequence[str] = ()) -> None:
         """Write a new key and certificate for `identity`. `hosts` become subject alternative names, for etcd."""
         private_key = generate_key()
@@ -80,23 +90,6 @@ class CertificateAuthority:
 
 def generate_key() -> ec.EllipticCurvePrivateKey:
     return ec.generate_private_key(ec.SECP256R1())
-
-
-def load_key(path: Path) -> ec.EllipticCurvePrivateKey:
-    try:
-        private_key = serialization.load_pem_private_key(path.read_bytes(), password=None)
-    except (OSError, TypeError, ValueError) as error:
-        raise InvalidInputError(f"cannot load a private key from {path}: {error}") from error
-    if not isinstance(private_key, ec.EllipticCurvePrivateKey):
-        raise InvalidInputError(f"{path} is not an ECDSA private key")
-    return private_key
-
-
-def load_certificates(path: Path) -> list[x509.Certificate]:
-    try:
-        return x509.load_pem_x509_certificates(path.read_bytes())
-    except (OSError, ValueError) as error:
-        raise InvalidInputError(f"cannot load certificates from {path}: {error}") from error
 
 
 def create_request(identity: Identity, private_key: ec.EllipticCurvePrivateKey) -> x509.CertificateSigningRequest:

@@ -7,10 +7,17 @@ from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, WorkerConf
 from coded_kmeans.service.configuration_file import ConfigurationFiles
 
 
-def check_stored_configurations(directory: Path) -> None:
-    """Raise ConfigurationError. Each process repeats the check when it starts, and includes its data directory."""
+def check_stored_configurations(directory: Path) -> ClusterConfig:
+    """Return the latest configuration, or raise ConfigurationError.
+
+    Each process repeats the check when it starts, and includes its data directory.
+    """
     parse_cluster = functools.cache(lambda path: parse_config(path, ClusterConfig))
+    clusters = []
     for kind, config_type in (("workers", WorkerConfig), ("coordinators", CoordinatorConfig)):
         for path in sorted((directory / kind).glob("*/config.toml")):
             config = load_config(path, config_type)
-            ConfigurationFiles(path, config, parse_cluster(config.cluster.resolve()), reads_data_directory=False)
+            cluster = parse_cluster(config.cluster.resolve())
+            clusters.append(ConfigurationFiles(path, config, cluster, reads_data_directory=False).cluster)
+    clusters.insert(0, parse_cluster((directory / "cluster.toml").resolve()))
+    return max(clusters, key=lambda cluster: cluster.configuration_number)

@@ -1,5 +1,6 @@
 """The layouts of a new cluster, on one machine or on the hosts of an inventory, and the names of its clients."""
 
+import functools
 import re
 from collections.abc import Sequence
 from dataclasses import replace
@@ -83,6 +84,18 @@ def initialize_cluster(
     return write_cluster(directory, layout, group, group_count, holders, storage)
 
 
+def create_host_endpoint(directory: Path, host: Host, port_offset: int) -> Endpoint:
+    port = host.base_port + port_offset
+    data_root = Path(host.data_directory) if host.data_directory else None
+    bundle = directory / "hosts" / host.address
+    monitoring_address = None
+    if host.monitoring_port and port_offset >= COORDINATOR_PORT_OFFSET:
+        monitoring_port = host.monitoring_port + port_offset - COORDINATOR_PORT_OFFSET
+        monitoring_address = format_address(host.listen_host, monitoring_port)
+    address, listen_address = format_address(host.address, port), format_address(host.listen_host, port)
+    return Endpoint(bundle, address, listen_address, data_root, monitoring_address)
+
+
 def initialize_bundles(
     directory: Path,
     inventory: Inventory,
@@ -98,17 +111,7 @@ def initialize_bundles(
     assignment = assign_workers(inventory, privacy_threshold, fault_threshold, group_size)
     _check_holders(holders)
 
-    def create_endpoint(host: Host, port_offset: int) -> Endpoint:
-        port = host.base_port + port_offset
-        data_root = Path(host.data_directory) if host.data_directory else None
-        bundle = directory / "hosts" / host.address
-        monitoring_address = None
-        if host.monitoring_port and port_offset >= COORDINATOR_PORT_OFFSET:
-            monitoring_port = host.monitoring_port + port_offset - COORDINATOR_PORT_OFFSET
-            monitoring_address = format_address(host.listen_host, monitoring_port)
-        address, listen_address = format_address(host.address, port), format_address(host.listen_host, port)
-        return Endpoint(bundle, address, listen_address, data_root, monitoring_address)
-
+    create_endpoint = functools.partial(create_host_endpoint, directory)
     layout = Layout(
         workers=[create_endpoint(host, port_offset) for host, port_offset in assignment.workers],
         coordinators=[create_endpoint(host, COORDINATOR_PORT_OFFSET) for host in inventory.coordinator_hosts],

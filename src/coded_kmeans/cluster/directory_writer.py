@@ -11,7 +11,6 @@ profiles/cluster/ has the public files that the profiles refer to. profiles/moni
 """
 
 import secrets
-import shutil
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -25,9 +24,11 @@ from coded_kmeans.api.config import (
     Config,
     CoordinatorConfig,
     Profile,
+    ServiceConfig,
     WorkerConfig,
 )
 from coded_kmeans.api.configuration import Configuration
+from coded_kmeans.api.signed_configuration import encode_configuration
 from coded_kmeans.api.sites import Site
 from coded_kmeans.cluster.addresses import list_certificate_hosts
 from coded_kmeans.cluster.certificates import CertificateAuthority
@@ -36,6 +37,7 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.service.configuration_file import STORED_SUFFIX, write_configuration_file
+from coded_kmeans.storage.files import open_atomic_file
 
 _ROOT = Path("../..")
 """The cluster directory or bundle, relative to a process directory."""
@@ -120,40 +122,57 @@ def write_cluster(
     for holder in holders:
         write_profile(directory / "profiles", layout.public_directory, issuer, Identity("holder", holder))
     for index, endpoint in enumerate(layout.workers):
-        process_directory, fields = _create_process(endpoint, "workers", issuer, Identity("worker", str(index)))
-        _write_config(process_directory / "config.toml", WorkerConfig(**fields))
-
+        write_worker(endpoint, index, issuer, cluster)
     etcd_authority = _write_members(directory, cluster.cluster_id, layout) if layout.members else None
+    etcd_issuer, etcd_endpoints = etcd_authority if layout.has_keys else None, get_addresses(layout.members)
     for index, endpoint in enumerate(layout.coordinators):
-        identity = Identity("coordinator", str(index))
-        data_directory = Path("data") if etcd_authority else _ROOT / "metadata" / "sqlite"
-        process_directory, fields = _create_process(endpoint, "coordinators", issuer, identity, data_directory)
-        if etcd_authority:
-            if layout.has_keys:
-                etcd_authority.issue(identity, process_directory / "etcd.crt", process_directory / "etcd.key")
-            _copy_file(directory / "etcd-ca.crt", endpoint.root)
-            fields.update(
-                etcd_endpoints=get_addresses(layout.members),
-                etcd_ca_certificate=_ROOT / "etcd-ca.crt",
-                etcd_certificate=Path("etcd.crt"),
-                etcd_private_key=Path("etcd.key"),
-            )
-        config = CoordinatorConfig(**fields, retention_seconds=retention_seconds)
-        _write_config(process_directory / "config.toml", config)
-
-    for kind, endpoints in (("workers", layout.workers), ("coordinators", layout.coordinators)):
-        for index, endpoint in enumerate(endpoints):
-            path = endpoint.root / kind / str(index) / f"config{STORED_SUFFIX}"
-            write_configuration_file(path, index, Configuration.create(cluster))
+        write_coordinator(directory, endpoint, index, issuer, etcd_issuer, cluster, etcd_endpoints, retention_seconds)
 
     # Written last: a directory with a cluster.toml is complete.
     public_directory = directory / "profiles" / layout.public_directory
     public_directory.mkdir(exist_ok=True)
-    _write_config(public_directory / "cluster.toml", cluster)
+    write_config(public_directory / "cluster.toml", cluster)
     for root in {public_directory, *(each.root for each in (*layout.workers, *layout.coordinators, *layout.members))}:
-        _copy_file(directory / "ca.crt", root)
-        _copy_file(public_directory / "cluster.toml", root)
+        copy_public_file(directory / "ca.crt", root)
+        copy_public_file(public_directory / "cluster.toml", root)
     return cluster
+
+
+def write_worker(endpoint: Endpoint, index: int, issuer: CertificateAuthority | None, cluster: ClusterConfig) -> None:
+    process_directory, fields = _create_process(endpoint, "workers", issuer, Identity("worker", str(index)))
+    _write_service_config(process_directory, WorkerConfig(**fields), cluster)
+
+
+def write_coordinator(
+    directory: Path,
+    endpoint: Endpoint,
+    index: int,
+    issuer: CertificateAuthority | None,
+    etcd_issuer: CertificateAuthority | None,
+    cluster: ClusterConfig,
+    etcd_endpoints: tuple[str, ...],
+    retention_seconds: int | None,
+) -> None:
+    identity = Identity("coordinator", str(index))
+    data_directory = Path("data") if etcd_endpoints else _ROOT / "metadata" / "sqlite"
+    process_directory, fields = _create_process(endpoint, "coordinators", issuer, identity, data_directory)
+    if etcd_issuer:
+        etcd_issuer.issue(identity, process_directory / "etcd.crt", process_directory / "etcd.key")
+    if etcd_endpoints:
+        copy_public_file(directory / "etcd-ca.crt", endpoint.root)
+        fields.update(
+            etcd_endpoints=etcd_endpoints,
+            etcd_ca_certificate=_ROOT / "etcd-ca.crt",
+            etcd_certificate=Path("etcd.crt"),
+            etcd_private_key=Path("etcd.key"),
+        )
+    _write_service_config(process_directory, CoordinatorConfig(**fields, retention_seconds=retention_seconds), cluster)
+
+
+def _write_service_config(process_directory: Path, config: ServiceConfig, cluster: ClusterConfig) -> None:
+    path = process_directory / f"config{STORED_SUFFIX}"
+    write_configuration_file(path, config.index, Configuration.create(cluster), encode_configuration(cluster))
+    write_config(process_directory / "config.toml", config)
 
 
 def get_addresses(endpoints: Sequence[Endpoint]) -> tuple[str, ...]:
@@ -187,7 +206,7 @@ def write_profile(
     )
     if authority:
         authority.issue(identity, profile_directory / profile.certificate, profile_directory / profile.private_key)
-    _write_config(profile_directory / f"{identity.name}.toml", profile)
+    write_config(profile_directory / f"{identity.name}.toml", profile)
 
 
 def _create_process(
@@ -226,19 +245,21 @@ def _write_members(directory: Path, cluster_id: str, layout: Layout) -> Certific
     issuer = authority if layout.has_keys else None
     for index, endpoint in enumerate(layout.members):
         process_directory, fields = _create_process(endpoint, "metadata", issuer, Identity("metadata", str(index)))
-        _copy_file(directory / "etcd-ca.crt", endpoint.root)
+        copy_public_file(directory / "etcd-ca.crt", endpoint.root)
         config = MemberConfig(**fields, endpoints=get_addresses(layout.members), peer_addresses=layout.peer_addresses)
-        _write_config(process_directory / "config.toml", config)
+        write_config(process_directory / "config.toml", config)
     return authority
 
 
-def _copy_file(path: Path, directory: Path) -> None:
+def copy_public_file(path: Path, directory: Path) -> None:
     """Copy `path` into `directory`, unless it is already there."""
     if not (directory / path.name).exists():
-        shutil.copy(path, directory)
+        with open_atomic_file(directory / path.name) as file:
+            file.write(path.read_bytes())
 
 
-def _write_config(path: Path, config: Config) -> None:
+def write_config(path: Path, config: Config) -> None:
     fields = msgspec.to_builtins(config, enc_hook=Path.as_posix)
     fields = {name: value for name, value in fields.items() if value or name not in RECONFIGURATION_FIELDS}
-    path.write_bytes(msgspec.toml.encode({name: value for name, value in fields.items() if value is not None}))
+    with open_atomic_file(path) as file:
+        file.write(msgspec.toml.encode({name: value for name, value in fields.items() if value is not None}))

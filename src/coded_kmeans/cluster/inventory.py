@@ -31,6 +31,8 @@ def _find_ip_version(host: str) -> int | None:
 class Host(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     address: str
     """The DNS name or IP address at which other hosts and clients reach this host."""
+    previous_address: str | None = None
+    """Tells `cluster reconfigure` that this host has moved from there, with its keys and its data."""
     private_address: str | None = None
     """Replaces `address` for the other hosts of the site."""
     site: str = ""
@@ -48,8 +50,10 @@ class Host(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
 
     def __post_init__(self) -> None:
         """msgspec reports a ValueError with the host's index in the inventory."""
-        for key, host in (("address", self.address), ("private_address", self.private_address)):
-            if host is not None and not (_HOST_PATTERN.fullmatch(host) or _find_ip_version(host)):
+        for key in ("address", "previous_address", "private_address"):
+            if (host := getattr(self, key)) is not None and not (
+                _HOST_PATTERN.fullmatch(host) or _find_ip_version(host)
+            ):
                 raise ValueError(f"{key} must be a DNS name or an IP address without a port, got {host!r}")
         if not _find_ip_version(self.listen_host):
             raise ValueError(f"listen_address must be an IPv4 or IPv6 address, got {self.listen_address!r}")

@@ -19,6 +19,7 @@ from coded_kmeans.cluster.etcd import MemberConfig
 from coded_kmeans.cluster.etcd_supervisor import MemberSupervisor
 from coded_kmeans.cluster.process import LocalProcess, ProcessStatus
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
+from coded_kmeans.service.configuration_file import RETIRED_FILE_NAME
 
 _CONFIG_TYPES: dict[str, type[WorkerConfig | CoordinatorConfig | MemberConfig]] = {
     "workers": WorkerConfig,
@@ -73,17 +74,32 @@ class LocalCluster:
             process_group = None if detach else self._start_watchdog()
             supervisor = self._create_supervisor(process_group)
             supervisor.bootstrap_local_store()
-            commands = {
-                process: process.build_module_command(module)
-                for kind, module in (("workers", "coded_kmeans.worker"), ("coordinators", "coded_kmeans.coordinator"))
-                for process in self._load_processes(kind)
-            }
             try:
-                self._start_processes(commands, process_group)
+                self._start_processes(self._list_service_commands(), process_group)
             except (CodedKMeansError, OSError):
                 supervisor.run_members(should_compare_contents)  # A failed worker must not keep a member stopped.
                 raise
             _raise_member_errors(supervisor.run_members(should_compare_contents))
+
+    def _list_service_commands(self) -> dict[LocalProcess, list[str]]:
+        return {
+            process: process.build_module_command(module)
+            for kind, module in (("workers", "coded_kmeans.worker"), ("coordinators", "coded_kmeans.coordinator"))
+            for process in self._load_processes(kind)
+            if not _is_retired(process)
+        }
+
+    def start_added_processes(self) -> None:
+        """Start the workers and coordinators that have never run, and wait until they listen."""
+        _raise_open_file_limit()
+        with self._lock_cluster():
+            commands = self._list_service_commands()
+            self._start_processes({each: commands[each] for each in commands if not each.has_run()}, None)
+
+    def stop_retired_processes(self) -> None:
+        with self._lock_cluster():
+            processes = self._load_processes("coordinators") + self._load_processes("workers")
+            _stop_processes(list(filter(_is_retired, processes)), signal.SIGTERM)
 
     def repair_members(self, detach: bool, should_compare_contents: bool) -> None:
         """Start the stopped etcd members, and replace those that do not serve. Raise MemberStartError if that fails.
@@ -123,6 +139,7 @@ class LocalCluster:
             config = load_config(path, _CONFIG_TYPES[kind])
             data_directory = config.data_directory.resolve()
             processes.append(LocalProcess(path.parent, config.index, config.listen_address, data_directory))
+        processes = [each for each in processes if not _is_retired(each) or each.is_alive()]
         return sorted(processes, key=lambda process: process.index)
 
     @contextmanager
@@ -196,6 +213,10 @@ class LocalCluster:
         self._reap_children()
         if errors:
             raise errors[0]
+
+
+def _is_retired(process: LocalProcess) -> bool:
+    return (process.directory / RETIRED_FILE_NAME).exists()
 
 
 def _raise_member_errors(errors: Sequence[Exception]) -> None:

@@ -10,7 +10,15 @@ from pathlib import Path
 from cryptography.exceptions import InvalidSignature
 
 from coded_kmeans.api.cluster_requests import ClusterStatus
-from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, Profile, WorkerConfig, load_config
+from coded_kmeans.api.config import (
+    ClusterConfig,
+    CoordinatorConfig,
+    Profile,
+    WorkerConfig,
+    load_config,
+    validate_config,
+)
+from coded_kmeans.client.connections.configurations import ProfileConfigurations
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.cluster import certificates
 from coded_kmeans.cluster.configuration_check import check_stored_configurations
@@ -49,10 +57,15 @@ def _list_workers(cluster: ClusterConfig, indexes: Collection[int]) -> list[Peer
     return [peer for index, peer in enumerate(list_peers("worker", cluster.worker_addresses)) if index in indexes]
 
 
+def _list_coordinators(cluster: ClusterConfig) -> list[Peer]:
+    peers = list_peers("coordinator", cluster.coordinator_addresses)
+    return [peers[index] for index in cluster.coordinator_indexes]
+
+
 def _probe_worker_links(cluster: ClusterConfig, workers: list[WorkerConfig]) -> list[Finding]:
     """The workers of a host have the same routes. The coordinators show whether each one's certificate is accepted."""
-    indexes = set(range(len(cluster.worker_addresses))) - read_replaced_workers(workers)
-    coordinators, findings = list_peers("coordinator", cluster.coordinator_addresses), list[Finding]()
+    indexes = set(cluster.worker_indexes) - read_replaced_workers(workers)
+    coordinators, findings = _list_coordinators(cluster), list[Finding]()
     for config in (each for each in workers if each.index in indexes):
         findings += probe_services(
             cluster, config, coordinators if findings else _list_workers(cluster, indexes) + coordinators
@@ -62,8 +75,7 @@ def _probe_worker_links(cluster: ClusterConfig, workers: list[WorkerConfig]) -> 
 
 def check_host(directory: Path, worker_disk_bytes: int = 0) -> list[Finding]:
     """Check the bundle or cluster directory. Only the links that its processes open are tested, so peers must run."""
-    check_stored_configurations(directory)
-    cluster = load_config(directory / "cluster.toml", ClusterConfig)
+    validate_config(directory / "cluster.toml", cluster := check_stored_configurations(directory))
     workers = [load_config(path, WorkerConfig) for path in sorted(directory.glob("workers/*/config.toml"))]
     coordinators = [
         load_config(path, CoordinatorConfig) for path in sorted(directory.glob("coordinators/*/config.toml"))
@@ -114,9 +126,9 @@ def check_profile(path: Path) -> list[Finding]:
             status = client.get_cluster_status()
     except CodedKMeansError as error:
         return [*findings, Finding("service", "coordinators", str(error))]
-    cluster = load_config((profile := load_config(path, Profile)).cluster, ClusterConfig)
+    cluster = ProfileConfigurations(profile := load_config(path, Profile)).load_latest()
     workers = _list_workers(cluster, status.worker_indexes.intersection(status.responsive_workers))
-    peers = workers + list_peers("coordinator", cluster.coordinator_addresses)
+    peers = workers + _list_coordinators(cluster)
     findings += asyncio.run(probe_client_links(cluster, profile, peers))
     return [*findings, Finding("service", "coordinators"), *list_status_findings(cluster, status)]
 

@@ -69,6 +69,10 @@ class LocalProcess:
                 process_group=process_group,
             )
 
+    def has_run(self) -> bool:
+        """The pid file stays empty if the launcher is killed before it has spawned the process."""
+        return self.pid_path.exists() and self.pid_path.stat().st_size > 0
+
     def is_alive(self) -> bool:
         try:
             with self.pid_path.open("rb") as pid_file:

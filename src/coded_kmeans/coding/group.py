@@ -99,6 +99,7 @@ def choose_groups(
     fault_threshold: int,
     group_size: int | None = None,
     operator_worker_counts: Collection[int] = (),
+    group_count: int | None = None,
 ) -> tuple[GroupParameters, int]:
     """Return the fastest of the groups that have the most surplus answers, and their count, or say what would work.
 
@@ -133,13 +134,15 @@ def choose_groups(
                 f"use {groups[0].size} to {groups[-1].size}"
             )
         groups = [group for group in groups if group.size == group_size]
+    if group_count is not None and not (groups := [each for each in groups if each.size * group_count <= worker_count]):
+        raise InvalidInputError(f"{worker_count} workers are too few for {group_count} groups with {thresholds}")
 
     def rank_group(group: GroupParameters) -> tuple[int, bool, float]:
         """Each worker sends about 2 n elements per K L values, so a group's rate is proportional to K L / n."""
-        count = worker_count // group.size
+        count = group_count or worker_count // group.size
         allowed_count = sum(min(each, privacy_threshold * count) for each in operator_worker_counts)
         rate = count * group.stripe_count * group.slot_count / group.size
         return group.surplus_count, allowed_count >= count * group.size, rate
 
     best = max((group.add_surplus() for group in groups), key=rank_group)
-    return best, worker_count // best.size
+    return best, group_count or worker_count // best.size

@@ -14,7 +14,9 @@ from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.tls import TlsNetwork
 from coded_kmeans.service.configuration_file import load_cluster
 from coded_kmeans.service.configuration_guard import ConfigurationGuard
+from coded_kmeans.service.current_configuration import CurrentConfiguration
 from coded_kmeans.service.process import run_service, start_monitoring
+from coded_kmeans.service.retirement import serve_until_retired
 from coded_kmeans.storage.mounts import check_mount_point
 
 if TYPE_CHECKING:
@@ -57,6 +59,9 @@ def run_coordinator(config_path: Path) -> None:
     cluster, files = load_cluster(config_path, config)
     identity = Identity("coordinator", str(config.index))
     minimum_group_size = cluster.group_size if config.confirmed_group_size == cluster.group_size else 0
+    if files.is_stored:
+        files.write_missing_files()
+    current = CurrentConfiguration(cluster, config.ca_certificate, files.store_configuration)
     guard = ConfigurationGuard(
         identity,
         files.configuration,
@@ -64,17 +69,26 @@ def run_coordinator(config_path: Path) -> None:
         files.is_stored,
         files.write_missing_files,
         minimum_group_size=minimum_group_size,
+        current=current,
     )
     paths = config.ca_certificate, config.certificate, config.private_key
     network = TlsNetwork(*paths, greeting_handler=guard, routes=config.create_routes(cluster))
 
-    async def serve() -> None:
-        async with open_configured_store(config, config_path, should_save_mount_point=True) as store:
-            coordinator = Coordinator(cluster, config.index, network, store, config.retention_seconds)
-            async with start_monitoring(config, network, coordinator), AsyncExitStack() as stack:
-                if config.etcd_endpoints and config.monitoring_address:
-                    task = asyncio.create_task(_monitor_etcd_members(cast("EtcdStore", store), coordinator))
-                    stack.callback(task.cancel)
-                await guard.run_service(coordinator.serve(config.listen_address))
+    async def serve_configuration(store: MetadataStore) -> None:
+        network.routes = config.create_routes(current.cluster)
+        coordinator = Coordinator(
+            current.cluster, config.index, network, store, config.retention_seconds, configuration=current
+        )
+        async with start_monitoring(config, network, coordinator), AsyncExitStack() as stack:
+            if config.etcd_endpoints and config.monitoring_address:
+                task = asyncio.create_task(_monitor_etcd_members(cast("EtcdStore", store), coordinator))
+                stack.callback(task.cancel)
+            await guard.run_service(coordinator.serve(config.listen_address))
 
-    run_service(f"coordinator {config.index}", serve)
+    async def serve() -> None:
+        """A coordinator holds nothing durable, so each configuration gets a new one."""
+        async with open_configured_store(config, config_path, should_save_mount_point=True) as store:
+            while True:
+                await current.run_until_adoption(serve_configuration(store))
+
+    run_service(f"coordinator {config.index}", lambda: serve_until_retired(config_path, identity, current, serve))

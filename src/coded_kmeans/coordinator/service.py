@@ -13,6 +13,7 @@ from coded_kmeans.coordinator.audit.log import MAINTENANCE_SECONDS, AuditLog
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.requests import RequestHandler
 from coded_kmeans.coordinator.maintenance.jobs import JobMaintenance
+from coded_kmeans.coordinator.reconfiguration.publication import publish_configuration
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.scheduling.mover import BatchMover
@@ -31,6 +32,7 @@ from coded_kmeans.metadata.interface import MetadataStore
 from coded_kmeans.metadata.monitor import MonitoredStore
 from coded_kmeans.net.interface import Connection, Network
 from coded_kmeans.net.rpc import serve_requests
+from coded_kmeans.service.current_configuration import CurrentConfiguration
 from coded_kmeans.service.listening import accept_connections
 from coded_kmeans.service.monitoring import Sample
 
@@ -47,10 +49,13 @@ class Coordinator:
         store: MetadataStore,
         retention_seconds: int | None = None,
         get_time: Callable[[], float] = time.time,
+        configuration: CurrentConfiguration | None = None,
     ) -> None:
+        configuration = configuration or CurrentConfiguration(cluster)
         monitored_store = MonitoredStore(store)
         catalog, registry = Catalog(monitored_store), WorkerRegistry(len(cluster.worker_addresses))
         view = MetadataView(cluster, catalog, network.peer_certificates, monitored_store.count_interruptions)
+        view.on_later_configuration = lambda signed: configuration.adopt_if_later(signed, "the metadata store")
         clock = ClusterClock(registry, lambda: sum(view.placement.groups, ()), f"coordinator {index}", get_time)
         self._context = Context(cluster, index, catalog, view, registry, clock, SuspectTable(catalog))
         self._network, self._retention_seconds = network, retention_seconds
@@ -58,7 +63,7 @@ class Coordinator:
         self._recovery = Recovery(self._context)
         catalog.fence_write = self._recovery.fence_write
         self._audit_log = AuditLog(self._context, self._recovery.publisher)
-        self._handler = RequestHandler(self._context, self._recovery, self._audit_log)
+        self._handler = RequestHandler(self._context, self._recovery, self._audit_log, configuration)
         self._forecaster = Forecaster(self._context)
         self._deleted_jobs: set[str] = set()
         self._last_creation_time = 0.0
@@ -86,6 +91,9 @@ class Coordinator:
                 tasks.create_task(repeat_forever(report_jobs, ChangeSignal(), PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._update_metrics, ChangeSignal(), RENEWAL_SECONDS))
                 tasks.create_task(repeat_forever(self._audit_log.maintain_log, view.changed, MAINTENANCE_SECONDS))
+                if context.cluster.configuration_number:
+                    publish = functools.partial(publish_configuration, context)
+                    tasks.create_task(repeat_forever(publish, view.changed, PERIOD_SECONDS))
         finally:
             context.registry.close()
             with contextlib.suppress(UnavailableError, TimeoutError):

@@ -21,7 +21,8 @@ import msgspec
 import numpy as np
 import psutil
 
-from coded_kmeans.api.config import ClusterConfig, WorkerConfig, load_config
+from coded_kmeans.api.config import WorkerConfig, load_config
+from coded_kmeans.cluster.configuration_check import check_stored_configurations
 from coded_kmeans.errors import InvalidInputError, UnavailableError
 from coded_kmeans.net.addresses import create_server_socket, parse_address
 
@@ -71,17 +72,17 @@ class _Participant:
     """Takes the role of one worker."""
 
     def __init__(self, config: WorkerConfig, port_offset: int, duration_seconds: float, timeout_seconds: float) -> None:
-        cluster = load_config(config.cluster, ClusterConfig)
+        cluster = check_stored_configurations(config.cluster.parent)
         self._index, self._duration_seconds, self._timeout_seconds = config.index, duration_seconds, timeout_seconds
-        self._group_index = config.index // cluster.group_size
+        shape = cluster.shape
+        self._group_index = next(
+            (index for index, members in enumerate(shape.groups) if config.index in members), cluster.group_count
+        )
         hosts = [parse_address(address)[0] for address in cluster.worker_addresses]
-        self._host_worker_count = max(hosts[: cluster.group_count * cluster.group_size].count(hosts[config.index]), 1)
+        self._host_worker_count = max([hosts[each] for each in shape.members].count(hosts[config.index]), 1)
         self.is_spare = self._group_index >= cluster.group_count
-        first_index = self._group_index * cluster.group_size
-        self._addresses = {
-            index: _offset_address(address, port_offset)
-            for index, address in enumerate(cluster.worker_addresses[first_index:][: cluster.group_size], first_index)
-        }
+        members = () if self.is_spare else sorted(shape.groups[self._group_index])
+        self._addresses = {index: _offset_address(cluster.worker_addresses[index], port_offset) for index in members}
         self._routes = config.create_routes(cluster)
         self._listen_address = _offset_address(config.listen_address, port_offset)
         self._digest = hashlib.sha256(f"{cluster.cluster_id}/{duration_seconds}".encode()).digest()[:16]

@@ -30,7 +30,8 @@ REVOKED_MAGIC = b"CKMR"
 """Replaces PREAMBLE_MAGIC if the peer's certificate is revoked."""
 GREETING_MAGIC = b"CKMG"
 """Replaces PREAMBLE_MAGIC if a greeting follows. Only a client of the same protocol version gets it."""
-GREETING_LENGTH = struct.Struct("<H")
+GREETING_LENGTH = struct.Struct("<I")
+MAXIMUM_GREETING_BYTES = 2**20
 GREETING_ROLES = "worker", "coordinator"
 LANE_FLAG = 0x80
 """The first byte of a TLS record is below this."""
@@ -42,7 +43,7 @@ T = TypeVar("T")
 
 
 class GreetingHandler(Protocol):
-    def create_greeting(self) -> bytes: ...
+    def create_greeting(self, peer: Identity) -> bytes: ...
 
     def check_greeting(self, peer: Identity, data: bytes) -> None:
         """Raise RefusedError to refuse the connection."""
@@ -89,7 +90,7 @@ async def establish_connection(
                 )
             description = f"{peer.role} {peer.name!r} at {address}"
             handler = greeting_handler if peer.role in GREETING_ROLES else None
-            greeting = handler.create_greeting() if handler else b""
+            greeting = handler.create_greeting(peer) if handler else b""
             peer_greeting = await _exchange_preambles(
                 session, description, certificates.is_revoked(certificate), greeting
             )
@@ -165,6 +166,8 @@ async def _exchange_greetings(session: _Session, preamble: bytes, greeting: byte
     session.stream.write_plaintext(preamble + GREETING_LENGTH.pack(len(greeting)) + greeting)
     await _flush_output(session)
     [byte_count] = GREETING_LENGTH.unpack(await _read_exactly(session, GREETING_LENGTH.size))
+    if byte_count > MAXIMUM_GREETING_BYTES:
+        raise RefusedError(f"a greeting has {byte_count} bytes; the limit is {MAXIMUM_GREETING_BYTES}")
     return await _read_exactly(session, byte_count)
 
 

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, Protocol, TypeAlias
 
+from coded_kmeans.net.addresses import Routes
 from coded_kmeans.net.identity import Identity as Identity
 from coded_kmeans.net.identity import Role as Role
 from coded_kmeans.net.peer_certificates import PeerCertificates
@@ -89,6 +90,9 @@ class Listener(Protocol):
 
 class Network(Protocol):
     """One process's access to the network, under its own certificate. Addresses are `host:port`."""
+
+    routes: Routes
+    """A new configuration replaces them. They apply to later connections."""
 
     @property
     def peer_certificates(self) -> PeerCertificates: ...

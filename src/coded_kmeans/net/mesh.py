@@ -142,6 +142,12 @@ class Mesh:
         else:
             self._add_link(self._get_peer(peer_index), _Link(connection, is_outbound=False))
 
+    def update_addresses(self, addresses: Sequence[str], retired_indexes: Iterable[int]) -> None:
+        """Dial these addresses from now on, and no longer maintain the retired peers. Open connections stay."""
+        self._addresses = addresses
+        for peer in filter(None, map(self._peers.get, retired_indexes)):
+            peer.is_maintained = False
+
     def maintain(self, peer_indexes: Iterable[int]) -> None:
         """Keep connections open to these peers from now on, in addition to those of earlier calls."""
         for peer_index in peer_indexes:

@@ -87,7 +87,7 @@ class TlsNetwork:
         greeting_handler: GreetingHandler | None = None,
         routes: Routes = NO_ROUTES,
     ) -> None:
-        self._select_proxy, self._greeting_handler, self._routes = select_proxy, greeting_handler, routes
+        self._select_proxy, self._greeting_handler, self.routes = select_proxy, greeting_handler, routes
         try:
             with _translate_load_error(ca_certificate, certificate, private_key):
                 self._context = Context(os.fsencode(ca_certificate), os.fsencode(certificate), os.fsencode(private_key))
@@ -124,7 +124,7 @@ class TlsNetwork:
         )
 
     async def connect(self, address: str, expected_peer: Identity, lane: int = 0) -> Connection:
-        address = route_address(address, self._routes)
+        address = route_address(address, self.routes)
         proxy = self._select_proxy(*parse_address(address))
         route = f"{address} through proxy {proxy.address}" if proxy else address
         try:

@@ -3,7 +3,9 @@
 A file is one line of JSON and one with its checksum, so that damage is never mistaken for other parameters.
 """
 
+import contextlib
 import logging
+import threading
 from pathlib import Path
 from typing import Annotated
 
@@ -12,12 +14,14 @@ import xxhash
 
 from coded_kmeans.api.config import ClusterConfig, ServiceConfig, WorkerConfig, parse_config, validate_config
 from coded_kmeans.api.configuration import RESTORE_HINT, Configuration, ConfigurationError
+from coded_kmeans.api.signed_configuration import check_signature, encode_configuration, select_later_configuration
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.storage.files import open_atomic_file, sync_directory
 
 FORMAT_VERSION = 1
 STORED_SUFFIX = ".stored"
 DATA_FILE_NAME = f"config{STORED_SUFFIX}"
+RETIRED_FILE_NAME = "retired"
 
 logger = logging.getLogger(__name__)
 
@@ -31,6 +35,8 @@ class _Content(_Header, frozen=True):
     """Of the worker or coordinator. That of a worker fixes its position."""
     configurations: Annotated[tuple[Configuration, ...], msgspec.Meta(min_length=1)]
     """Ordered by `number`. The last one is in effect."""
+    signed: str = ""
+    """The result of `encode_configuration` for that one."""
 
 
 class ConfigurationFiles:
@@ -43,26 +49,33 @@ class ConfigurationFiles:
         self, config_path: Path, config: ServiceConfig, cluster: ClusterConfig, *, reads_data_directory: bool = True
     ) -> None:
         self._index, self.source = config.index, str(config.cluster.resolve())
-        self.configuration = Configuration.create(cluster)
-        paths = [config_path.with_suffix(STORED_SUFFIX)]
+        self._paths = [config_path.with_suffix(STORED_SUFFIX)]
         if isinstance(config, WorkerConfig) and reads_data_directory:
-            paths.append(config.data_directory / DATA_FILE_NAME)
-        contents = {path: _read_file(path) for path in paths}
+            self._paths.append(config.data_directory / DATA_FILE_NAME)
+        contents = {path: content for path in self._paths if (content := _read_file(path))}
+        if cluster.configuration_number:
+            check_signature(cluster, config.ca_certificate, self.source)
         for path, content in contents.items():
-            if content and content.index != config.index:
+            if content.index != config.index:
                 raise ConfigurationError(
                     f"index is {config.index} in {config_path} but {content.index} in {path}; {RESTORE_HINT}"
                 )
-            if content:
-                self.configuration.check_stored(self.source, content.configurations[-1:], str(path))
+            cluster = select_later_configuration(cluster, content.signed.encode(), config.ca_certificate, str(path))
+            content.configurations[-1].check_predecessor(str(path), cluster, self.source)
+        self.cluster, self.configuration = cluster, Configuration.create(cluster)
+        """Those in effect: the cluster file, with the latest signed configuration among the copies."""
         self._check_address(config_path, config, cluster)
-        self._missing_paths = [path for path, content in contents.items() if content is None]
-        self.is_stored = any(contents.values())
+        self._stored = {path: content.configurations[-1] for path, content in contents.items()}
+        self._write_lock = threading.Lock()
+        self.is_stored = bool(contents) or cluster.configuration_number > 0
+        """A signature suffices, because `cluster reconfigure` continues only from a stored configuration."""
 
     def _check_address(self, config_path: Path, config: ServiceConfig, cluster: ClusterConfig) -> None:
         """With another listen address, the peers find a reordered list by the names in the certificates."""
         name = "worker_addresses" if isinstance(config, WorkerConfig) else "coordinator_addresses"
         addresses = getattr(cluster, name)
+        if cluster.configuration_number:  # The signature covers the order, and a retired process keeps its entry.
+            return
         if config.listen_address in addresses and (index := addresses.index(config.listen_address)) != config.index:
             raise ConfigurationError(
                 f"{config.listen_address} has index {index} in {name} of {self.source} but {config.index} in "
@@ -70,24 +83,43 @@ class ConfigurationFiles:
             )
 
     def write_missing_files(self) -> None:
-        """A full or read-only disk only logs a warning, because its shares must remain readable."""
-        for path in self._missing_paths:
-            try:
-                write_configuration_file(path, self._index, self.configuration)
-            except OSError as error:
-                logger.warning("cannot store the configuration in %s: %s", path, error.strerror)
+        self.store_configuration(self.cluster)
+
+    def store_configuration(self, cluster: ClusterConfig, includes_data_directory: bool = True) -> bool:
+        """Write the copies that are missing or earlier, and return whether one has `cluster` or a later configuration.
+
+        A full or read-only disk only logs a warning, because its shares must remain readable.
+        """
+        configuration, signed = Configuration.create(cluster), encode_configuration(cluster)
+        with self._write_lock:
+            for path in self._paths if includes_data_directory else self._paths[:1]:
+                try:
+                    if path not in self._stored or self._stored[path].number < configuration.number:
+                        write_configuration_file(path, self._index, configuration, signed)
+                        self._stored[path] = configuration
+                except OSError as error:
+                    logger.warning("cannot store the configuration in %s: %s", path, error.strerror)
+            return any(each.number >= configuration.number for each in self._stored.values())
 
 
-def load_cluster(config_path: Path, config: ServiceConfig) -> tuple[ClusterConfig, ConfigurationFiles]:
+def load_cluster(
+    config_path: Path, config: ServiceConfig, *, reads_data_directory: bool = True
+) -> tuple[ClusterConfig, ConfigurationFiles]:
     """Compare the cluster file before validating it, so that the error of an invalid edit has the stored values."""
     cluster = parse_config(config.cluster, ClusterConfig)
-    files = ConfigurationFiles(config_path, config, cluster)
-    validate_config(config.cluster, cluster)
-    return cluster, files
+    files = ConfigurationFiles(config_path, config, cluster, reads_data_directory=reads_data_directory)
+    validate_config(config.cluster, files.cluster)
+    return files.cluster, files
 
 
-def write_configuration_file(path: Path, index: int, configuration: Configuration) -> None:
-    line = msgspec.json.encode(_Content(FORMAT_VERSION, index, (configuration,)))
+def mark_retired(process_directory: Path) -> None:
+    """Keep `cluster up` from starting the process again."""
+    with contextlib.suppress(OSError):
+        (process_directory / RETIRED_FILE_NAME).touch()
+
+
+def write_configuration_file(path: Path, index: int, configuration: Configuration, signed: bytes = b"") -> None:
+    line = msgspec.json.encode(_Content(FORMAT_VERSION, index, (configuration,), signed.decode()))
     with open_atomic_file(path) as file:
         file.write(_append_checksum(line))
     sync_directory(path.parent)

@@ -7,6 +7,9 @@ that was refused leaves no trace.
 The secrets of a sharing are at the points that follow the workers'. So if `group_size` was raised after a release that
 did not store it, a repair would give the added member the secrets themselves (leak). Until shares of the last position
 prove the size, no process stores it, and a coordinator refuses each worker whose position may be an added one.
+The groups of later shapes exist only in signed configurations, and get only fresh sharings.
+
+A peer with an earlier signed configuration is refused too. Its next handshake carries the later one, which it adopts.
 """
 
 import asyncio
@@ -17,9 +20,11 @@ from typing import Any
 
 import msgspec
 
+from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.configuration import RESTORE_HINT, Configuration, ConfigurationError
-from coded_kmeans.errors import RefusedError
+from coded_kmeans.errors import RefusedError, UnavailableError
 from coded_kmeans.net.interface import Identity
+from coded_kmeans.service.current_configuration import CurrentConfiguration
 
 
 class _Greeting(msgspec.Struct, frozen=True):
@@ -31,6 +36,8 @@ class _Greeting(msgspec.Struct, frozen=True):
     """Whether the worker's own data proved its position at its start."""
     minimum_group_size: int
     """The lower bound on the size under which shares were stored, as far as the process knows."""
+    signed: bytes = b""
+    """The encoded configuration, if the receiver had an earlier one at its previous handshake."""
 
 
 class ConfigurationGuard:
@@ -46,7 +53,12 @@ class ConfigurationGuard:
         *,
         has_jobs: bool = False,
         minimum_group_size: int = 0,
+        current: CurrentConfiguration | None = None,
     ) -> None:
+        self._current, self._outdated_peers = current, set[Identity]()
+        if current:
+            current.is_proven = lambda: self._is_stored
+            current.listeners.append(self._adopt_configuration)
         self._is_coordinator, self._has_jobs = identity.role == "coordinator", has_jobs
         self._minimum_group_size, self._has_shares = minimum_group_size, minimum_group_size > 0
         self._workers_without_jobs: set[int] = set()
@@ -58,10 +70,24 @@ class ConfigurationGuard:
             self._workers[configuration].add(identity)
             self._workers_without_jobs.update([] if has_jobs else [int(identity.name)])
 
-    def create_greeting(self) -> bytes:
-        return msgspec.msgpack.encode(
-            _Greeting(self._configuration, self._is_stored, self._has_jobs, self._has_shares, self._minimum_group_size)
-        )
+    def _adopt_configuration(self, cluster: ClusterConfig) -> None:
+        self._configuration, self._is_stored = Configuration.create(cluster), True
+
+    def create_greeting(self, peer: Identity | None = None) -> bytes:
+        signed = self._current.signed if self._current and peer in self._outdated_peers else b""
+        evidence = self._has_jobs, self._has_shares, self._minimum_group_size
+        return msgspec.msgpack.encode(_Greeting(self._configuration, self._is_stored, *evidence, signed))
+
+    def _check_number(self, peer: Identity, description: str, greeting: _Greeting) -> None:
+        try:
+            if self._current:
+                self._current.adopt_if_later(greeting.signed, f"that of {description}")
+        except ConfigurationError as error:
+            raise RefusedError(str(error)) from None
+        number, own_number = greeting.configuration.number, self._configuration.number
+        (self._outdated_peers.add if number < own_number else self._outdated_peers.discard)(peer)
+        if number != own_number:
+            raise UnavailableError(f"{description} has configuration {number}, and this process {own_number}")
 
     def check_greeting(self, peer: Identity, data: bytes) -> None:
         """Raise RefusedError unless `peer` has the same configuration, and a position that is known to have existed."""
@@ -70,6 +96,7 @@ class ConfigurationGuard:
             greeting = msgspec.msgpack.decode(data, type=_Greeting)
         except (msgspec.DecodeError, UnicodeDecodeError):
             raise RefusedError(f"{description} sent a malformed configuration") from None
+        self._check_number(peer, description, greeting)
         other = greeting.configuration
         differences = self._configuration.describe_differences(self._source, other, f"that of {description}")
         if not differences:

@@ -15,6 +15,7 @@ from coded_kmeans.api.control import Decided, Plan, WorkerMessage
 from coded_kmeans.api.worker_requests import StageMetrics
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.mpc.runtime.step_order import StepOrder
+from coded_kmeans.net.addresses import Routes
 from coded_kmeans.net.interface import LaneSocket, Network
 from coded_kmeans.net.mesh import LinkSample, Mesh
 from coded_kmeans.worker.attempt import AttemptStore, WorkerAttempt
@@ -56,6 +57,11 @@ class Engine:
     @property
     def sent_bytes(self) -> int:
         return sum(mesh.sent_bytes for mesh in self._meshes.values())
+
+    def adopt_configuration(self, cluster: ClusterConfig, routes: Routes) -> None:
+        self._cluster, self._network.routes = cluster, routes
+        for mesh in self._meshes.values():
+            mesh.update_addresses(cluster.worker_addresses, cluster.retired_workers)
 
     def get_mesh(self, lane: int) -> Mesh:
         if lane not in self._meshes:

@@ -28,6 +28,11 @@ class Configure(Message, frozen=True):
     engine_count: int
 
 
+class AdoptConfiguration(Message, frozen=True):
+    cluster: ClusterConfig
+    routes: dict[str, str]
+
+
 class AddRevocations(Message, frozen=True):
     revocation_ids: list[str]
 
@@ -51,7 +56,15 @@ class StoreResult(Message, frozen=True):
 
 
 EngineCommand: TypeAlias = (
-    Configure | AddRevocations | SetOtherMemory | Plan | Decided | EndAttempt | ObjectContent | StoreResult
+    Configure
+    | AdoptConfiguration
+    | AddRevocations
+    | SetOtherMemory
+    | Plan
+    | Decided
+    | EndAttempt
+    | ObjectContent
+    | StoreResult
 )
 
 

@@ -19,7 +19,6 @@ from typing import cast
 import msgspec
 
 from coded_kmeans.api.config import WorkerConfig
-from coded_kmeans.net.addresses import Routes
 from coded_kmeans.net.connection import set_core_count
 from coded_kmeans.net.interface import Connection, Identity, LaneSocket
 from coded_kmeans.net.tls import TlsNetwork
@@ -50,9 +49,7 @@ class _Arguments(msgspec.Struct):
 class ChildProcess:
     """Implements `EngineProcess`. Create it on the main thread: the child is killed when that thread ends."""
 
-    def __init__(
-        self, config: WorkerConfig, routes: Routes, network: TlsNetwork, core_count: float, engine_index: int
-    ) -> None:
+    def __init__(self, config: WorkerConfig, network: TlsNetwork, core_count: float, engine_index: int) -> None:
         self._network, self._identity = network, Identity("worker", str(config.index))
         with contextlib.ExitStack() as child_sockets, contextlib.ExitStack() as own_sockets:
             pairs = [socket.socketpair(type=each) for each in (socket.SOCK_STREAM, socket.SOCK_SEQPACKET)]
@@ -60,7 +57,7 @@ class ChildProcess:
             descriptors = [child_sockets.enter_context(child).fileno() for _, child in pairs]
             paths = list(map(os.fsencode, (config.ca_certificate, config.certificate, config.private_key)))
             name = f"worker {config.index} engine {engine_index}"
-            arguments = _Arguments(name, os.getpid(), descriptors, paths, dict(routes), core_count)
+            arguments = _Arguments(name, os.getpid(), descriptors, paths, dict(network.routes), core_count)
             self._process = subprocess.Popen(
                 [sys.executable, "-P", "-m", __name__, msgspec.json.encode(arguments).decode()],
                 stdin=subprocess.DEVNULL,  # The worker's own is its locked pid file.

@@ -18,6 +18,7 @@ from coded_kmeans.worker.engine import Engine, compute_early_byte_limit
 from coded_kmeans.worker.engine_messages import (
     STATUS_SECONDS,
     AddRevocations,
+    AdoptConfiguration,
     Configure,
     EngineCommand,
     EngineStatus,
@@ -74,6 +75,8 @@ class EngineService:
                 self.cluster = cluster
                 self.router = FrameRouter(compute_early_byte_limit(cluster, engine_count), PairKeys(bytes(payload)))
                 self.engine = Engine(cluster, worker_index, self._network, self.router, self._stages)
+            case AdoptConfiguration(cluster, routes):
+                self.engine.adopt_configuration(cluster, routes)
             case AddRevocations(revocation_ids):
                 self._network.peer_certificates.add_revocations(revocation_ids)
                 self._has_started.set()

@@ -24,6 +24,7 @@ from coded_kmeans.net.interface import Buffer, Connection, LaneSocket
 from coded_kmeans.worker.engine_messages import (
     STATUS_SECONDS,
     AddRevocations,
+    AdoptConfiguration,
     AttemptStatus,
     Configure,
     EngineEvent,
@@ -124,6 +125,11 @@ class EngineSupervisor:
 
     def add_revocations(self, revocation_ids: list[str]) -> None:
         self._send_command(AddRevocations(revocation_ids))
+
+    def adopt_configuration(self, message: AdoptConfiguration) -> None:
+        """A later process starts from `EngineContext.configuration`, which all supervisors share."""
+        self._context.configuration = msgspec.structs.replace(self._context.configuration, cluster=message.cluster)
+        self._send_command(message)
 
     def accept_socket(self, lane: int, lane_socket: LaneSocket) -> None:
         """The peer is not authenticated yet, so it starts no process. It dials again."""

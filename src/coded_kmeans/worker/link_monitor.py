@@ -59,6 +59,9 @@ class LinkMonitor:
         self._silent_times: dict[int, float] = {}
         self._report, self._report_time = b"", -math.inf
 
+    def update_sites(self, sites: Sequence[str], own_index: int) -> None:
+        self._sites, self._own_site = sites, sites[own_index]
+
     def record_samples(self, samples: Iterable[LinkSample], now: float) -> None:
         for sample in samples:
             if sample.is_silent:

@@ -11,7 +11,9 @@ from coded_kmeans.net.tls import TlsNetwork
 from coded_kmeans.planning.engines import choose_engine_count
 from coded_kmeans.service.configuration_file import load_cluster
 from coded_kmeans.service.configuration_guard import ConfigurationGuard
+from coded_kmeans.service.current_configuration import CurrentConfiguration
 from coded_kmeans.service.process import run_service, start_monitoring
+from coded_kmeans.service.retirement import serve_until_retired
 from coded_kmeans.storage.mounts import check_mount_point
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.worker.earlier_records import collect_evidence
@@ -62,7 +64,11 @@ def run_worker(config_path: Path) -> None:
         if not objects.find_directory_error():  # Its volume may have become absent.
             files.write_missing_files()
 
+    def store_later_configuration(later: ClusterConfig) -> bool:
+        return files.store_configuration(later, includes_data_directory=not objects.find_directory_error())
+
     identity = Identity("worker", str(config.index))
+    current = CurrentConfiguration(cluster, config.ca_certificate, store_later_configuration)
     guard = ConfigurationGuard(
         identity,
         files.configuration,
@@ -71,27 +77,32 @@ def run_worker(config_path: Path) -> None:
         store_configuration,
         has_jobs=has_jobs,
         minimum_group_size=minimum_group_size,
+        current=current,
     )
     paths = config.ca_certificate, config.certificate, config.private_key
-    routes = config.create_routes(cluster)
-    network = TlsNetwork(*paths, greeting_handler=guard, routes=routes)
+    network = TlsNetwork(*paths, greeting_handler=guard, routes=config.create_routes(cluster))
+    current.listeners.append(lambda later: setattr(network, "routes", config.create_routes(later)))
 
     def count_sharing_members() -> int:
         """A spare stores nothing until it replaces one of the initial members."""
-        return len(
-            {config.index, *objects.sharing_workers.intersection(range(cluster.group_count * cluster.group_size))}
-        )
+        return len({config.index, *objects.sharing_workers.intersection(current.cluster.shape.members)})
 
     async def serve() -> None:
         budget_bytes = cluster.worker_memory_budget_bytes
         engine_count = default_engine_count if config.engine_count is None else config.engine_count
-        start_process = functools.partial(ChildProcess, config, routes, network, core_count / max(engine_count, 1))
+        start_process = functools.partial(ChildProcess, config, network, core_count / max(engine_count, 1))
         engines = EngineOptions(engine_count, start_process, read_resident_bytes)
         worker = Worker(
-            cluster, config.index, network, objects, get_sharing_count=count_sharing_members, engines=engines
+            cluster,
+            config.index,
+            network,
+            objects,
+            get_sharing_count=count_sharing_members,
+            engines=engines,
+            configuration=current,
         )
         async with start_monitoring(config, network, worker):
             heap_task = manage_heap(worker.get_sent_bytes, budget_bytes, worker.get_engine_resident_bytes)
             await asyncio.gather(heap_task, guard.run_service(worker.serve(config.listen_address)))
 
-    run_service(f"worker {config.index}", serve)
+    run_service(f"worker {config.index}", lambda: serve_until_retired(config_path, identity, current, serve))

@@ -74,6 +74,9 @@ class RequestHandler:
         self._get_engine_usage = get_engine_usage
         self._log_first_read = functools.lru_cache(LOGGED_READ_CACHE_SIZE)(_log_read)
 
+    def adopt_configuration(self, cluster: ClusterConfig) -> None:
+        self._cluster = cluster
+
     async def handle_request(self, peer: Identity, request: WorkerRequest, payload: Buffer) -> tuple[Message, Buffer]:
         match peer.role, request:
             case ("holder", StoreShare(kind="upload") as share) | ("admin", StoreShare(kind="centers") as share):

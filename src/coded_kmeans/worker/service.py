@@ -37,18 +37,21 @@ from coded_kmeans.api.control import (
     WorkerMessage,
 )
 from coded_kmeans.api.link_reports import list_worker_sites
+from coded_kmeans.api.messages import Message
 from coded_kmeans.api.objects import is_mask_name
+from coded_kmeans.api.reconfiguration_requests import GetConfiguration, StoreConfiguration
 from coded_kmeans.api.records import is_record_name, list_revocation_ids
 from coded_kmeans.api.worker_requests import StageMetrics, WorkerRequest
 from coded_kmeans.errors import CodedKMeansError, RefusedError, UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 from coded_kmeans.net.interface import Buffer, Connection, Identity, LaneSocket, Network
 from coded_kmeans.net.rpc import serve_requests
+from coded_kmeans.service.current_configuration import CurrentConfiguration
 from coded_kmeans.service.listening import accept_connections
 from coded_kmeans.service.monitoring import Sample
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.worker.engine import Engine, compute_early_byte_limit
-from coded_kmeans.worker.engine_messages import Configure, ProcessUsage
+from coded_kmeans.worker.engine_messages import AdoptConfiguration, Configure, ProcessUsage
 from coded_kmeans.worker.engine_supervisor import EngineContext, EngineProcess, EngineSupervisor
 from coded_kmeans.worker.link_monitor import LinkMonitor
 from coded_kmeans.worker.records import RecordStore, StaleGenerationError
@@ -100,7 +103,11 @@ class Worker:
         get_time: Callable[[], float] = time.time,
         get_sharing_count: Callable[[], int] = lambda: 1,
         engines: EngineOptions | None = None,
+        configuration: CurrentConfiguration | None = None,
     ) -> None:
+        self._configuration = configuration or CurrentConfiguration(cluster)
+        self._configuration.listeners.append(self.adopt_configuration)
+        self._follower_tasks: dict[int, asyncio.Task[None]] = {}
         self._get_sharing_count = get_sharing_count
         self._cluster, self._index, self._network, self._get_time = cluster, index, network, get_time
         self._links: list[_CoordinatorLink] = []
@@ -165,10 +172,32 @@ class Worker:
                 self._tasks.create_task(self._store.scan_forever())
                 for supervisor in self._supervisors:
                     self._tasks.create_task(supervisor.supervise_processes())
-                for index in range(len(self._cluster.coordinator_addresses)):
-                    self._tasks.create_task(self._follow_coordinator(index))
+                self._follow_coordinators()
         finally:
+            self._follower_tasks.clear()
             self._engine.close()
+
+    def _follow_coordinators(self) -> None:
+        self._follower_tasks = {
+            index: self._tasks.create_task(self._follow_coordinator(index))
+            for index in self._cluster.coordinator_indexes
+        }
+
+    def adopt_configuration(self, cluster: ClusterConfig) -> None:
+        """Leave the attempts of the earlier configuration, and keep the masks, the engines and the other links."""
+        self._cluster, routes = cluster, dict(self._network.routes)
+        self._engine.adopt_configuration(cluster, routes)
+        self._handler.adopt_configuration(cluster)
+        self._link_monitor.update_sites(list_worker_sites(cluster), self._index)
+        for supervisor in self._supervisors:
+            supervisor.adopt_configuration(AdoptConfiguration(cluster, routes))
+        for link in self._links:
+            link.connection.close()
+        for task in self._follower_tasks.values():
+            task.cancel()
+        if self._follower_tasks:
+            self._link_errors.clear()
+            self._follow_coordinators()
 
     async def check_health(self) -> None:
         if not self._links:
@@ -191,7 +220,12 @@ class Worker:
         if connection.peer.role == "worker":
             self._mesh.accept(connection)
         else:
-            serve_requests(connection, WorkerRequest, self._handler.handle_request)
+            serve_requests(connection, WorkerRequest, self._handle_request)
+
+    async def _handle_request(self, peer: Identity, request: WorkerRequest, payload: Buffer) -> tuple[Message, Buffer]:
+        if isinstance(request, GetConfiguration | StoreConfiguration) and peer.role in ("holder", "admin"):
+            return await self._configuration.handle_request(request), b""
+        return await self._handler.handle_request(peer, request, payload)
 
     def _accept_socket(self, lane: int, lane_socket: LaneSocket) -> None:
         self._get_engine(lane).accept_socket(lane, lane_socket)

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import typer
 
 from coded_kmeans.cli import options
+from coded_kmeans.cli.commands.reconfigure import print_consent, reconfigure_cluster
 from coded_kmeans.cli.option_groups import (
     GroupOptions,
     expand_option_groups,
@@ -118,6 +119,10 @@ def create_cluster(
     )
     for warning in filter(None, [describe_missing_checks(config), *warnings]):
         print(f"warning: {warning}", file=sys.stderr)
+
+
+app.command("reconfigure")(reconfigure_cluster)
+app.command("consent")(print_consent)
 
 
 @app.command("up")

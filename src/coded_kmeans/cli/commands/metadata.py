@@ -41,6 +41,7 @@ def back_up_metadata(snapshot_file: SnapshotFile, config_file: CoordinatorConfig
 @app.command("restore")
 def restore_metadata(snapshot_file: SnapshotFile, config_file: CoordinatorConfigFile) -> None:
     """Replace the metadata by a snapshot. Every coordinator must be stopped."""
+    from coded_kmeans.api.configuration import Configuration
     from coded_kmeans.cluster.addresses import is_listening
     from coded_kmeans.coordinator.recovery.snapshot import read_snapshot, restore_snapshot
     from coded_kmeans.coordinator.state.audit import create_entry_at
@@ -49,11 +50,13 @@ def restore_metadata(snapshot_file: SnapshotFile, config_file: CoordinatorConfig
     snapshot = read_snapshot(snapshot_file)
     config, cluster, files = _load_configs(config_file)
     if snapshot.cluster_id == cluster.cluster_id:  # `restore_snapshot` names another cluster as such.
-        snapshot.check_configuration(files.configuration, files.source)
+        snapshot.check_configuration(Configuration.create_predecessor(cluster, snapshot.configuration), files.source)
 
     async def restore(store: "MetadataStore") -> str:
         # A paused coordinator, or one whose SQLite file was deleted, has no lease in the store.
-        if indexes := [index for index, address in enumerate(cluster.coordinator_addresses) if is_listening(address)]:
+        if indexes := [
+            each for each in cluster.coordinator_indexes if is_listening(cluster.coordinator_addresses[each])
+        ]:
             raise RefusedError(f"coordinators {indexes} are running; stop every coordinator before a restore")
         entry = create_entry_at(time.time(), Identity("coordinator", str(config.index)), "restore")
         return await restore_snapshot(store, cluster.cluster_id, snapshot, entry)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Generic, TypeAlias, TypeVar
 
 from msgspec.structs import replace
@@ -40,12 +40,29 @@ OrderedRequest: TypeAlias = (
 
 
 class CoordinatorPool:
-    def __init__(self, coordinators: Sequence[Peer], timeout_seconds: float) -> None:
+    def __init__(
+        self,
+        coordinators: Sequence[Peer],
+        timeout_seconds: float,
+        find_coordinators: Callable[[], Awaitable[None]] | None = None,
+    ) -> None:
+        """`find_coordinators` runs while none is reachable. It may call `set_coordinators`."""
+        self._find_coordinators, self._update_count = find_coordinators, 0
         self.has_responded = False
         self._coordinators = list(coordinators)
         """In order of preference: the one that answered last is first."""
         self._timeout_seconds = timeout_seconds
         self._fastest_response_seconds = math.inf
+
+    def set_coordinators(self, coordinators: Sequence[Peer]) -> None:
+        kept = [each for each in self._coordinators if each in coordinators]
+        self._coordinators = kept + [each for each in coordinators if each not in kept]
+        self._update_count += 1
+
+    async def _search_coordinators(self, call: "_CoordinatorCall[R]", scope: TaskScope) -> None:
+        await scope.wait_until(lambda: call.is_unreachable, UNREACHABLE_TIMEOUT_SECONDS)
+        if self._find_coordinators and not call.was_sent:
+            await self._find_coordinators()
 
     def _get_failover_seconds(self) -> float:
         """The copies of a change conflict with each other, so an early one delays the response."""
@@ -58,14 +75,25 @@ class CoordinatorPool:
         """Return the first response. With `fail_fast`, an operation's first request has UNREACHABLE_TIMEOUT_SECONDS."""
         operation = get_operation()
         fail_fast = fail_fast and not operation.has_response
+        update_count = self._update_count
+
+        def is_outdated() -> bool:
+            return update_count != self._update_count and not call.was_sent
+
         async with TaskScope() as scope:
             call = _CoordinatorCall(request, response_type, tuple(self._coordinators), scope)
+            if self._find_coordinators:
+                scope.start_task(self._search_coordinators(call, scope))
             scope.start_task(call.start_attempts(self._get_failover_seconds()))
             timeout_seconds = self._timeout_seconds
             if fail_fast and timeout_seconds > UNREACHABLE_TIMEOUT_SECONDS:
-                await scope.wait_until(lambda: call.responses, UNREACHABLE_TIMEOUT_SECONDS)
+                await scope.wait_until(lambda: call.responses or is_outdated(), UNREACHABLE_TIMEOUT_SECONDS)
                 timeout_seconds -= UNREACHABLE_TIMEOUT_SECONDS
-            await scope.wait_until(lambda: call.responses or (fail_fast and call.is_unreachable), timeout_seconds)
+            await scope.wait_until(
+                lambda: call.responses or is_outdated() or (fail_fast and call.is_unreachable), timeout_seconds
+            )
+        if is_outdated():
+            return await self.call(request, response_type, fail_fast=fail_fast)
         if not call.responses:
             for coordinator in self._coordinators:
                 coordinator.close()  # The next request must not queue behind a broken connection.
@@ -108,6 +136,10 @@ class _CoordinatorCall(Generic[R]):
     @property
     def is_unreachable(self) -> bool:
         return self._sent_count == 0 and len(self._errors) == len(self._coordinators)
+
+    @property
+    def was_sent(self) -> bool:
+        return self._sent_count > 0 or bool(self.responses)
 
     async def start_attempts(self, failover_seconds: float) -> None:
         """Add one coordinator after another. Earlier attempts continue, since their coordinator may only be slow."""

@@ -31,6 +31,10 @@ class Peer:
         self._connect_lock = asyncio.Lock()
         self._loop: asyncio.AbstractEventLoop | None = None
 
+    def update_address(self, address: str) -> None:
+        """An open connection stays in use."""
+        self._address, self.description = address, f"{self._identity.role} {self._identity.name} at {address}"
+
     def get_byte_counts(self) -> tuple[TransferCounts, int]:
         """Return the transfer counts and the queued bytes of the latest connection."""
         assert self._connection is not None

@@ -1,11 +1,11 @@
 """The revocations that a client has learned. They are kept on disk, so a revoked coordinator cannot conceal them."""
 
-import hashlib
 import logging
 import os
 from collections.abc import Iterable
 from pathlib import Path
 
+from coded_kmeans.client.connections.state_files import list_state_paths
 from coded_kmeans.net.peer_certificates import PeerCertificates
 
 logger = logging.getLogger(__name__)
@@ -13,13 +13,6 @@ logger = logging.getLogger(__name__)
 
 def get_revocation_path(private_key: Path) -> Path:
     return private_key.with_name(f"{private_key.name}.revocations-v1")
-
-
-def _list_paths(path: Path) -> list[Path]:
-    """Return `path`, and its substitute in the user's state directory: credentials may be read-only."""
-    state_directory = Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"))
-    name = f"{hashlib.sha256(os.fsencode(os.path.abspath(path))).hexdigest()[:32]}{path.suffix}"
-    return [path, state_directory / "coded-kmeans" / name] if state_directory.is_absolute() else [path]
 
 
 def _append_ids(paths: list[Path], revocation_ids: list[str]) -> None:
@@ -40,7 +33,7 @@ class Revocations:
     """`path` has one revocation id per line, and processes only append to it. None keeps the ids in memory."""
 
     def __init__(self, peer_certificates: PeerCertificates, path: Path | None) -> None:
-        self._peer_certificates, self._paths = peer_certificates, _list_paths(path) if path else []
+        self._peer_certificates, self._paths = peer_certificates, list_state_paths(path) if path else []
         texts = [each.read_text("ascii", "replace") for each in self._paths if os.path.exists(each)]
         self._ids = {revocation_id for text in texts for revocation_id in text.split()}
         peer_certificates.add_revocations(self._ids)

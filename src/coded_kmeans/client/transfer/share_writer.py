@@ -45,9 +45,11 @@ def create_empty_commitments(shares: Array) -> tuple[str, Array]:
 class ShareWriter:
     """Background writes are tasks of `scope` and end with it."""
 
-    def __init__(self, session: Session, scope: TaskScope, job_id: str, kind: Literal["upload", "centers"]) -> None:
+    def __init__(
+        self, session: Session, scope: TaskScope, job_id: str, kind: Literal["upload", "centers"], shape_number: int
+    ) -> None:
         self._session, self._scope = session, scope
-        self._job_id, self._kind = job_id, kind
+        self._job_id, self._kind, self._shape_number = job_id, kind, shape_number
         self._pending_writes: dict[WorkerCall, asyncio.Task[None]] = {}
         self._background_bytes: dict[WorkerCall, int] = {}
         """The share sizes of the pending writes whose encoding has its quorum, oldest first."""
@@ -84,7 +86,7 @@ class ShareWriter:
 
         self.open_connections(worker_indexes)
         shares, encoding_id, commitments = await asyncio.to_thread(encode_and_commit)
-        workers = await self._session.confirm_workers(worker_indexes)
+        workers = await self._session.confirm_workers(worker_indexes, self._shape_number)
         calls = [WorkerCall(worker, share.data.cast("B")) for worker, share in zip(workers, shares, strict=True)]
         has_trailers = self._kind == "centers" and self._session.group.has_linear_checksums
         for call, share, commitment in zip(calls, shares, commitments, strict=True):

@@ -62,6 +62,7 @@ class ScannedUpload:
     request: BeginUpload
     rows: ScannedRows
     layout: ShareLayout
+    shape_number: int
 
 
 @dataclass(frozen=True)
@@ -95,8 +96,10 @@ class Uploader:
             for other in settings.uploads_without_digest:
                 if self.has_same_rows(job_id, other, rows):
                     raise InvalidInputError(request.describe_duplicate(other.name))
-        layout = ShareLayout(self.session.cluster.get_group(settings.surplus_count), settings.parameters)
-        return ScannedUpload(request, rows, layout)
+        await self.session.follow_configuration(settings.configuration_number)
+        cluster = self.session.cluster.select_shape(settings.configuration_number)
+        layout = ShareLayout(cluster.get_group(settings.surplus_count), settings.parameters)
+        return ScannedUpload(request, rows, layout, cluster.shape_number)
 
     def compute_key_id(self, job_id: str) -> str:
         return compute_mac(self.fingerprint_key, "key", job_id)
@@ -120,7 +123,7 @@ class Uploader:
     async def store_rows(self, upload: ScannedUpload, on_progress: ProgressCallback) -> UploadReceipt:
         """Call this within `Session.watch_revocations`. It may be repeated."""
         rows = upload.rows
-        receipt = await _Upload(self.session, upload.layout, upload.request, rows, on_progress).run()
+        receipt = await _Upload(self.session, upload, on_progress).run()
         on_progress(rows.row_count, rows.row_count)
         return msgspec.structs.replace(
             receipt, clipped_value_count=rows.clipped_value_count, null_value_count=rows.null_value_count
@@ -128,16 +131,9 @@ class Uploader:
 
 
 class _Upload:
-    def __init__(
-        self,
-        session: Session,
-        layout: ShareLayout,
-        request: BeginUpload,
-        rows: ScannedRows,
-        on_progress: ProgressCallback,
-    ) -> None:
-        self._session, self._request, self._rows, self._on_progress = session, request, rows, on_progress
-        self._layout, self._stored_row_count = layout, 0
+    def __init__(self, session: Session, upload: ScannedUpload, on_progress: ProgressCallback) -> None:
+        self._session, self._request, self._rows, self._on_progress = session, upload.request, upload.rows, on_progress
+        self._layout, self._shape_number, self._stored_row_count = upload.layout, upload.shape_number, 0
         self._is_submitted = False
 
     async def run(self) -> UploadReceipt:
@@ -160,7 +156,7 @@ class _Upload:
                 return plan
             encodings = {segment.key: encodings.get(segment.key, segment.stored) for segment in plan.segments}
             async with TaskScope() as write_scope:  # A worker that resumes during the validation still gets its shares.
-                writer = ShareWriter(self._session, write_scope, self._request.job_id, "upload")
+                writer = ShareWriter(self._session, write_scope, self._request.job_id, "upload", self._shape_number)
                 try:
                     encodings |= await self._store_segments(writer, plan, encodings)
                 except (UnavailableError, PermissionDeniedError):

@@ -24,7 +24,7 @@ async def get_cluster_status(context: Context, peer: Identity, recovery: Recover
         context.view.refresh(), context.suspects.refresh(), context.catalog.read_range(SKEW_PREFIX, float)
     )
     cluster, placement, registry = context.cluster, context.view.placement, context.registry
-    all_responsive = registry.get_responsive_workers(range(len(context.cluster.worker_addresses)))
+    all_responsive = registry.get_responsive_workers(cluster.worker_indexes)
     ready = list(set(all_responsive).difference(*placement.groups))  # Spares and replaced workers have no peers.
     for members in placement.groups:
         required = _get_required_peer_mask(context, members)
@@ -56,4 +56,5 @@ async def get_cluster_status(context: Context, peer: Identity, recovery: Recover
             index: error for index in all_responsive if (error := registry.links[index].heartbeat.write_error)
         },
         sites=describe_sites(context, group_links) if peer.role == "admin" else (),
+        configuration_number=cluster.configuration_number,
     )

@@ -13,6 +13,7 @@ from coded_kmeans.api.objects import format_uploaded_name
 from coded_kmeans.api.records import JobRecord
 from coded_kmeans.api.requests import INITIAL_CENTERS_KEY, CreateJob
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.reconfiguration.publication import check_no_target
 from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import (
     CREATION_KEY,
@@ -28,7 +29,14 @@ from coded_kmeans.coordinator.state.uploads.storage_checks import (
     has_receipt_quorum,
 )
 from coded_kmeans.coordinator.state.warm_start import plan_warm_start
-from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError, StaleRequestError, UnavailableError
+from coded_kmeans.errors import (
+    InvalidInputError,
+    NotFoundError,
+    RefusedError,
+    ShapeReplacedError,
+    StaleRequestError,
+    UnavailableError,
+)
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.parameters import SEEDING_VERSION
@@ -84,6 +92,9 @@ def _choose_expected_row_count(context: Context, request: CreateJob) -> int | No
 
 async def _build_record(context: Context, creator: Identity, request: CreateJob) -> JobRecord:
     cluster, job_id, parameters = context.get_budgeted_cluster(), request.job_id, request.parameters
+    check_no_target(context)
+    if request.initial_centers and request.shape_number != cluster.shape_number:
+        raise ShapeReplacedError(f"the initial centers are of shape {request.shape_number}, not {cluster.shape_number}")
     _check_required_holders(context, request.required_holders)
     check_job_limits(parameters, cluster.group, row_count=1)
     parameters = replace(parameters, expected_row_count=_choose_expected_row_count(context, request))

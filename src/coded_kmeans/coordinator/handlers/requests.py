@@ -3,6 +3,7 @@
 from coded_kmeans.api.audit import ListAuditEntries
 from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.messages import Done, GetRevision, Message
+from coded_kmeans.api.reconfiguration_requests import GetConfiguration, GetReconfigurationStatus, StoreConfiguration
 from coded_kmeans.api.records import CLUSTER_SCOPE
 from coded_kmeans.api.requests import (
     ChangeJob,
@@ -32,12 +33,16 @@ from coded_kmeans.coordinator.handlers.revocations import add_revocations
 from coded_kmeans.coordinator.handlers.upload_status import get_upload_settings, list_own_uploads
 from coded_kmeans.coordinator.handlers.uploads import UploadService
 from coded_kmeans.coordinator.handlers.withdrawals import withdraw_upload
+from coded_kmeans.coordinator.reconfiguration.status import get_reconfiguration_status
 from coded_kmeans.coordinator.recovery.machine import Agreement
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.request_fences import format_job_fence_key, get_revision
 from coded_kmeans.errors import CodedKMeansError, PermissionDeniedError, UnavailableError
 from coded_kmeans.net.interface import Buffer, Connection, Identity
+from coded_kmeans.service.current_configuration import CurrentConfiguration
+
+_REQUESTS_WITHOUT_RECORDS = GetClusterStatus, GetConfiguration, StoreConfiguration
 
 
 def _select_agreement(request: CoordinatorRequest) -> Agreement:
@@ -45,6 +50,8 @@ def _select_agreement(request: CoordinatorRequest) -> Agreement:
     match request:
         case ChangeJob(action="delete") | AddRevocations() | GetRevision():
             return Agreement.ONE_WORKER
+        case GetReconfigurationStatus():
+            return Agreement.QUORUM
     return Agreement.READ_QUORUM
 
 
@@ -73,8 +80,10 @@ async def _may_follow_delayed_request(context: Context, peer: Identity, request:
 
 
 class RequestHandler:
-    def __init__(self, context: Context, recovery: Recovery, audit_log: AuditLog) -> None:
-        self._audit_log = audit_log
+    def __init__(
+        self, context: Context, recovery: Recovery, audit_log: AuditLog, configuration: CurrentConfiguration
+    ) -> None:
+        self._audit_log, self._configuration = audit_log, configuration
         self._context, self._recovery, self._confirmation = context, recovery, recovery.confirmation
         self._jobs, self._uploads = JobQueries(context, recovery.confirmation), UploadService(context)
 
@@ -82,7 +91,7 @@ class RequestHandler:
         self, connection: Connection, peer: Identity, request: CoordinatorRequest, _: Buffer
     ) -> tuple[Message, Buffer]:
         view = self._context.view
-        needs_records = peer.role in ("holder", "admin") and not isinstance(request, GetClusterStatus)
+        needs_records = peer.role in ("holder", "admin") and not isinstance(request, _REQUESTS_WITHOUT_RECORDS)
         if needs_records:
             await self._check_reports(request)
         # The connection may have been accepted before this coordinator had read or recovered the revocations.
@@ -154,6 +163,11 @@ class RequestHandler:
         match peer.role, request:
             case "holder" | "admin", GetClusterStatus():
                 return await get_cluster_status(context, peer, self._recovery)
+            case "holder" | "admin", (GetConfiguration() | StoreConfiguration()) as configuration_request:
+                return await self._configuration.handle_request(configuration_request)
+            case "admin", GetReconfigurationStatus():
+                await context.suspects.refresh()
+                return get_reconfiguration_status(context, self._recovery.publisher.table)
             case "holder" | "admin", ListAuditEntries() as query:
                 return await self._audit_log.read_page(peer, query)
             case "holder" | "admin", GetUploadSettings(job_id):

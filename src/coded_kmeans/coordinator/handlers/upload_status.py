@@ -54,7 +54,9 @@ def get_upload_settings(progress: JobProgress, peer: Identity) -> UploadSettings
         for each in progress.manifests
         if each.content_digest is None and peer == Identity("holder", each.holder)
     )
-    return UploadSettings(job.parameters, job.surplus_count, len(job.withdrawals), uploads_without_digest)
+    return UploadSettings(
+        job.parameters, job.surplus_count, len(job.withdrawals), uploads_without_digest, job.configuration_number
+    )
 
 
 def _describe_upload(upload_id: str, upload: Manifest | BeginUpload) -> StoredUpload:

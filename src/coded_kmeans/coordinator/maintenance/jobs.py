@@ -13,6 +13,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.maintenance.losses import find_lost_objects, find_unreachable_results, record_lost_objects
 from coded_kmeans.coordinator.maintenance.totals import ObsoleteTotals, UnrecordedTotals
 from coded_kmeans.coordinator.maintenance.validation import acknowledge_upload
+from coded_kmeans.coordinator.reconfiguration.publication import has_current_shape
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, LEASE_PREFIX, BatchCopy, TaskResult, format_copy_key
@@ -45,7 +46,10 @@ class JobMaintenance:
     async def maintain_jobs(self) -> None:
         context = self._context
         for progress in list(context.view.jobs.values()):
-            if progress.job.state == "open":
+            if progress.job.ended_at is None and not has_current_shape(context, progress.job):
+                # Only a store that has lost writes has one, and no response has confirmed that state.
+                await lifecycle.fail_job_for_loss(context, progress, "its groups were replaced by a reconfiguration")
+            elif progress.job.state == "open":
                 await self._advance_open_job(progress)
         if context.view.is_reconciled and (elapsed_seconds := self._loop.time() - self._scanned_at) >= SCAN_SECONDS:
             self._scanned_at += elapsed_seconds

@@ -17,7 +17,14 @@ from coded_kmeans.coordinator.recovery.machine import Action, Agreement, Compare
 from coded_kmeans.coordinator.recovery.reconciler import Reconciler
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.recovery.record_table import RecordTable
-from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, JOB_PREFIX, TOMBSTONE_PREFIX, Generation
+from coded_kmeans.coordinator.state.catalog import (
+    CONFIGURATION_KEY,
+    GENERATION_KEY,
+    JOB_PREFIX,
+    PLACEMENT_KEY,
+    TOMBSTONE_PREFIX,
+    Generation,
+)
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
 from coded_kmeans.coordinator.state.request_fences import check_request_session
 from coded_kmeans.coordinator.state.view import Session
@@ -65,7 +72,10 @@ class Recovery:
             if not is_deletion and self._get_state().fencing < Fencing.CONFIRMED:
                 await self._confirm_fence()
         check_request_session(self._context, values)
-        return {GENERATION_KEY: self._context.view.generation_revision} if changes_job else {}
+        view = self._context.view
+        if changes_job:
+            return {GENERATION_KEY: view.generation_revision, CONFIGURATION_KEY: view.configuration_revision}
+        return {CONFIGURATION_KEY: view.configuration_revision} if PLACEMENT_KEY in values else {}
 
     async def confirm_job_change(self, job_id: str) -> None:
         """Confirm a change that an earlier, unconfirmed one could undo."""

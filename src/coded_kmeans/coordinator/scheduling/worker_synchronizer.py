@@ -79,7 +79,15 @@ class WorkerSynchronizer:
         if view.is_reconciled:
             # Spares enforce revocations too, and a replaced worker must not complete a quorum of its old group.
             self._publisher.publish_records(all_workers, [CLUSTER_SCOPE])
-            self._publisher.publish_records(own_workers, [*reversed(view.jobs), *view.tombstones])
+            scopes = [*reversed(view.jobs), *view.tombstones]
+            if (
+                target := context.cluster.target_shape
+            ):  # An absent spare stays trusted, so it gets only durable records.
+                durable_scopes = dict.fromkeys(filter(self._publisher.has_durable_records, scopes))
+                receivers = own_workers | context.registry.get_responsive_mask(target.members)
+                self._publisher.publish_records(receivers, durable_scopes)
+                scopes = [each for each in scopes if each not in durable_scopes]
+            self._publisher.publish_records(own_workers, scopes)
         if self._loop.time() >= self._next_collection_time:
             self._next_collection_time = self._loop.time() + COLLECTION_SECONDS
             self._collect_garbage(all_workers)

@@ -32,6 +32,8 @@ GENERATION_KEY = "generation"
 RECONCILER_KEY = "reconciler"
 """The index of the coordinator that is reconciling, under a lease."""
 PLACEMENT_KEY = "placement"
+CONFIGURATION_KEY = "configuration"
+"""Absent under configuration 0."""
 CREATION_KEY = "creation"
 """The time of the latest creation of a job. Every creation writes it, so its revision covers the set of names."""
 AUDIT_PREFIX = "audit/"
@@ -129,6 +131,11 @@ class BatchCopy(msgspec.Struct, frozen=True):
     @property
     def object_names(self) -> tuple[str, ...]:
         return (self.object_name, *dict(self.further_parts))
+
+
+class StoredConfiguration(msgspec.Struct, frozen=True):
+    number: int
+    signed: bytes
 
 
 class Placement(msgspec.Struct, frozen=True):

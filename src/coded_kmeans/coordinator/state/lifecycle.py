@@ -21,6 +21,7 @@ from coded_kmeans.api.records import (
 )
 from coded_kmeans.api.requests import MAXIMUM_CUTOFF_DAYS
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.reconfiguration.publication import check_restart
 from coded_kmeans.coordinator.state.audit import (
     Records,
     create_entry,
@@ -340,6 +341,8 @@ async def change_job(
         fence = await read_job_fence(context, job_id, request_revision)
         progress = await read_progress(context, job_id)
         job, revision = progress.job, progress.revision
+        if job.state in ("failed", "cancelled") and (action == "retry" or (action == "seal" and not job.sealed_at)):
+            check_restart(context, job)
         changed = await _apply_action(context, job, action, excused_holders)
         blocked = [
             each

@@ -10,8 +10,10 @@ from typing import NamedTuple
 import msgspec
 
 from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.configuration import ConfigurationError
 from coded_kmeans.api.records import JobRecord, decode_record
 from coded_kmeans.coordinator.state.catalog import (
+    CONFIGURATION_KEY,
     COORDINATOR_PREFIX,
     GENERATION_KEY,
     HISTORY_PREFIX,
@@ -27,17 +29,19 @@ from coded_kmeans.coordinator.state.catalog import (
     CoordinatorRecord,
     Generation,
     Placement,
+    StoredConfiguration,
     TaskKey,
 )
 from coded_kmeans.coordinator.state.job_loader import JobLoader, MissingRangeError, Snapshot, predict_ranges
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.waiting import ChangeSignal
+from coded_kmeans.errors import UnavailableError
 from coded_kmeans.metadata.interface import Entry, KeyRange
 from coded_kmeans.net.peer_certificates import PeerCertificates
 
 POLL_SECONDS = 0.05
 _CLUSTER_RANGES = (
-    *map(KeyRange.from_key, (VERSION_KEY, GENERATION_KEY, PLACEMENT_KEY)),
+    *map(KeyRange.from_key, (VERSION_KEY, GENERATION_KEY, PLACEMENT_KEY, CONFIGURATION_KEY)),
     *map(KeyRange, (JOB_PREFIX, PENDING_AUDIT_PREFIX, TOMBSTONE_PREFIX, REVOCATION_PREFIX, READMISSION_PREFIX)),
     *map(KeyRange, (LEASE_PREFIX, COORDINATOR_PREFIX)),
 )
@@ -75,6 +79,9 @@ class MetadataView:
         self._version_entry: Entry | None = None
         self.placement = Placement.create_initial(cluster)
         self.generation, self.generation_revision = Generation(), 0
+        self.configuration_number = self.configuration_revision = 0
+        """Of the store's configuration, which is never later than this coordinator's."""
+        self.on_later_configuration: Callable[[bytes], None] = lambda signed: None
         self.reset_count = 0
         """The number of times that the store has lost writes or begun a generation."""
         self._confirmed_session: Session | None = None
@@ -220,6 +227,7 @@ class MetadataView:
         entry, (generation, _) = snapshot.get_entry(VERSION_KEY), _decode_generation(snapshot)
         version = entry.revision if entry else 0
         generation.check_cluster(self._cluster.cluster_id)
+        self._check_configuration(snapshot)
         # After a loss of metadata, revisions may repeat and an iteration may be committed with other objects.
         has_lost_writes = version < self._highest_version or any(
             not (each := snapshot.get_entry(key)) or each.revision < revision
@@ -233,6 +241,17 @@ class MetadataView:
         if entry and (key := entry.value.decode(errors="replace")).startswith(HISTORY_PREFIX):
             catalog.history_revisions.setdefault(key, version)
         return snapshot
+
+    def _check_configuration(self, snapshot: Snapshot) -> None:
+        """Raise UnavailableError if the store has a later configuration. A damaged record is written again."""
+        entry, number = snapshot.get_entry(CONFIGURATION_KEY), 0
+        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, ConfigurationError):
+            stored = decode_record(entry.value, StoredConfiguration) if entry else StoredConfiguration(0, b"")
+            if stored.number > self._cluster.configuration_number:
+                self.on_later_configuration(stored.signed)
+                raise UnavailableError(f"the coordinator is adopting configuration {stored.number}")
+            number = stored.number
+        self.configuration_number, self.configuration_revision = number, entry.revision if entry else 0
 
     def _load_entry(
         self, loader: JobLoader, entry: Entry, cached: dict[str, JobProgress], ranges: set[KeyRange]

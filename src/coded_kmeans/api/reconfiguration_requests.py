@@ -1,0 +1,45 @@
+"""Requests that carry and follow a change of the configuration, and their responses."""
+
+from coded_kmeans.api.configuration import Configuration
+from coded_kmeans.api.messages import Groups, Message
+
+
+class GetConfiguration(Message, frozen=True):
+    """To a worker or a coordinator. Answered by ConfigurationCopy."""
+
+
+class ConfigurationCopy(Message, frozen=True):
+    configuration: Configuration
+    signed: bytes
+    """The result of `encode_configuration`."""
+    is_stored: bool
+    """False while the values of a cluster that an earlier release created are unproven."""
+
+
+class StoreConfiguration(Message, frozen=True):
+    """To a worker or a coordinator. Answered by Done once this configuration or a later one is on its disk."""
+
+    signed: bytes
+
+
+class GetReconfigurationStatus(Message, frozen=True):
+    """Answered by ReconfigurationStatus, to administrators."""
+
+
+class ReconfigurationStatus(Message, frozen=True, kw_only=True):
+    configuration_number: int
+    """The metadata store has it too, so no coordinator can change a job under an earlier one."""
+    groups: Groups
+    former_members: tuple[tuple[int, int], ...]
+    """The group index and worker index of each replaced worker."""
+    usable_workers: tuple[int, ...]
+    """Those that are responsive, can write, and are not excluded."""
+    active_job_ids: tuple[str, ...]
+    """Of the open and running jobs."""
+    holders: tuple[str, ...]
+    """Those with an upload in any job."""
+    untransferred_job_ids: tuple[str, ...]
+    incomplete_groups: tuple[int, ...]
+    """The groups of the target shape in which fewer than a quorum hold every record and the audit log."""
+    obsolete_object_count: int
+    """The shares of other shapes that responsive workers have yet to delete."""

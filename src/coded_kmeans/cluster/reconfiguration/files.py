@@ -1,0 +1,161 @@
+"""Brings the administrator's cluster directory up to a configuration. Every step may be interrupted and repeated."""
+
+import fcntl
+import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+
+from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, Profile, load_config, parse_config
+from coded_kmeans.api.signed_configuration import copy_signed_fields
+from coded_kmeans.cluster.certificates import CertificateAuthority
+from coded_kmeans.cluster.directory import create_host_endpoint
+from coded_kmeans.cluster.directory_writer import (
+    Endpoint,
+    copy_public_file,
+    write_config,
+    write_coordinator,
+    write_worker,
+)
+from coded_kmeans.cluster.inventory import COORDINATOR_PORT_OFFSET, ETCD_CLIENT_PORT_OFFSET
+from coded_kmeans.cluster.reconfiguration.roster import Roster
+from coded_kmeans.errors import InvalidInputError, RefusedError
+from coded_kmeans.service.configuration_file import mark_retired
+from coded_kmeans.storage.files import open_atomic_file, sync_directory
+
+
+class ClusterFiles:
+    """`authority_directory` has the CAs' keys. Without `has_keys`, new processes request their certificates."""
+
+    def __init__(self, directory: Path, authority_directory: Path, has_keys: bool) -> None:
+        if not (profile_path := directory / "profiles" / "admin.toml").is_file():
+            raise InvalidInputError(
+                f"{directory} is not the directory that `cluster init` wrote: {profile_path} is missing"
+            )
+        self.directory, self.profile = directory, load_config(profile_path, Profile)
+        self.is_local = self.profile.cluster.parent.resolve() == directory.resolve()
+        self._authority_directory, self._has_keys = authority_directory, has_keys
+
+    @contextmanager
+    def lock_directory(self) -> Iterator[None]:
+        """Two commands could sign different configurations with one number."""
+        with (self.directory / "reconfigure.lock").open("a") as lock_file:
+            try:
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise RefusedError(f"another `cluster reconfigure` is running on {self.directory}") from None
+            yield
+
+    def load_authority(self, name: str = "ca") -> CertificateAuthority:
+        return CertificateAuthority.load(self.directory / f"{name}.crt", self._authority_directory / f"{name}.key")
+
+    def list_holders(self) -> set[str]:
+        return {path.stem for path in (self.directory / "profiles").glob("*.toml")} - {"admin"}
+
+    def _list_process_directories(self, kind: str) -> dict[int, Path]:
+        paths = self.directory.glob(f"{'' if self.is_local else 'hosts/*/'}{kind}/*/config.toml")
+        return {int(path.parent.name): path.parent for path in paths}
+
+    def _load_coordinator_config(self) -> CoordinatorConfig:
+        """All coordinators have the same metadata store and retention."""
+        if not (directories := self._list_process_directories("coordinators")):
+            raise InvalidInputError(f"{self.directory} has no coordinator's config.toml; restore the bundles in it")
+        return load_config(directories[max(directories)] / "config.toml", CoordinatorConfig)
+
+    def check_metadata_store(self, cluster: ClusterConfig, roster: Roster) -> None:
+        """Raise InvalidInputError unless the coordinators of `roster` can reach the present store."""
+        endpoints = self._load_coordinator_config().etcd_endpoints
+        if (
+            endpoints
+            and self._has_keys
+            and len(roster.cluster.coordinator_addresses) > len(cluster.coordinator_addresses)
+        ):
+            self.load_authority("etcd-ca")
+        if roster.inventory is None:
+            return
+        hosts = roster.inventory.etcd_hosts
+        requested = [create_host_endpoint(self.directory, host, ETCD_CLIENT_PORT_OFFSET).address for host in hosts]
+        if sorted(requested) != sorted(endpoints):
+            raise InvalidInputError(
+                f"the inventory has the etcd members {requested}, and the cluster {list(endpoints)}; "
+                "`cluster reconfigure` does not change them"
+            )
+        if not endpoints and list(roster.coordinators) != cluster.coordinator_indexes:
+            raise InvalidInputError(
+                "the coordinator's host has the SQLite store, so it cannot be retired; move it with previous_address"
+            )
+
+    def commit_configuration(self, cluster: ClusterConfig) -> None:
+        """The administrator's cluster file is written first. A repetition of the command continues from it."""
+        _update_cluster_file(self.profile.cluster, cluster)
+
+    def update_processes(self, roster: Roster) -> list[Path]:
+        """Write the directories of the processes of `roster`. Return the bundles that their hosts must receive."""
+        cluster, bundles = roster.cluster, set[Path]()
+        for host in roster.inventory.hosts if roster.inventory else ():
+            previous, bundle = (
+                self.directory / "hosts" / (each or "") for each in (host.previous_address, host.address)
+            )
+            if host.previous_address and previous.is_dir() and not bundle.exists():
+                bundles.add(previous.rename(bundle))
+        first_added_index = len(cluster.worker_addresses) - cluster.added_worker_count
+        for kind, retired in (("workers", cluster.retired_workers), ("coordinators", cluster.retired_coordinators)):
+            directories = self._list_process_directories(kind)
+            for index, endpoint in self._list_endpoints(roster, kind).items():
+                if index in directories and _update_listen_addresses(directories[index], endpoint):
+                    bundles.add(endpoint.root)
+                elif index not in directories and (kind != "workers" or index >= first_added_index):
+                    self._create_process(kind, index, endpoint, cluster)
+                    bundles.add(endpoint.root)
+            for index in directories.keys() & retired:
+                mark_retired(directories[index])
+        for path in self.directory.glob("hosts/*/cluster.toml"):
+            _update_cluster_file(path, cluster)
+        return [] if self.is_local else sorted(bundles)
+
+    def _list_endpoints(self, roster: Roster, kind: str) -> dict[int, Endpoint]:
+        cluster = roster.cluster
+        if roster.inventory is None:
+            addresses = cluster.worker_addresses if kind == "workers" else cluster.coordinator_addresses
+            indexes = cluster.worker_indexes if kind == "workers" else cluster.coordinator_indexes
+            missing_indexes = set(indexes) - self._list_process_directories(kind).keys()
+            return {index: Endpoint(self.directory, addresses[index], addresses[index]) for index in missing_indexes}
+        slots = {index: (host, COORDINATOR_PORT_OFFSET) for index, host in roster.coordinators.items()}
+        return {
+            index: create_host_endpoint(self.directory, host, port_offset)
+            for index, (host, port_offset) in (roster.workers if kind == "workers" else slots).items()
+        }
+
+    def _create_process(self, kind: str, index: int, endpoint: Endpoint, cluster: ClusterConfig) -> None:
+        """`config.toml` is written last, so a directory without it is the remainder of an interrupted call."""
+        shutil.rmtree(endpoint.root / kind / str(index), ignore_errors=True)
+        endpoint.root.mkdir(parents=True, exist_ok=True)
+        for path in (self.directory / "ca.crt", self.profile.cluster):
+            copy_public_file(path, endpoint.root)
+        issuer = self.load_authority() if self._has_keys else None
+        if kind == "workers":
+            write_worker(endpoint, index, issuer, cluster)
+            return
+        template = self._load_coordinator_config()
+        etcd_issuer = self.load_authority("etcd-ca") if issuer and template.etcd_endpoints else None
+        settings = template.etcd_endpoints, template.retention_seconds
+        write_coordinator(self.directory, endpoint, index, issuer, etcd_issuer, cluster, *settings)
+
+
+def _update_cluster_file(path: Path, cluster: ClusterConfig) -> None:
+    if (updated := copy_signed_fields(cluster, present := parse_config(path, ClusterConfig))) != present:
+        write_config(path, updated)
+        sync_directory(path.parent)
+
+
+def _update_listen_addresses(process_directory: Path, endpoint: Endpoint) -> bool:
+    """Return whether the process's `config.toml` has changed. Its other keys stay."""
+    fields = msgspec.toml.decode((path := process_directory / "config.toml").read_bytes())
+    updated = fields | {"listen_address": endpoint.listen_address}
+    updated |= {"monitoring_address": endpoint.monitoring_address} if endpoint.monitoring_address else {}
+    if updated != fields:
+        with open_atomic_file(path) as file:
+            file.write(msgspec.toml.encode(updated))
+    return bool(updated != fields)

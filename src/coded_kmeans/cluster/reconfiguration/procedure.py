@@ -1,0 +1,186 @@
+"""Moves a running cluster to a requested configuration, one signed configuration at a time.
+
+The command keeps no state of its own. Each step follows from the request, the latest configuration and a coordinator's
+status, so a repetition continues an interrupted change, and another request replaces it.
+"""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.configuration import Configuration
+from coded_kmeans.api.reconfiguration_requests import (
+    GetReconfigurationStatus,
+    ReconfigurationStatus,
+    StoreConfiguration,
+)
+from coded_kmeans.api.signed_configuration import encode_configuration
+from coded_kmeans.client.connections.consent import load_consent
+from coded_kmeans.client.connections.peers import WorkerCall
+from coded_kmeans.client.connections.revocation_copies import store_revocations
+from coded_kmeans.client.connections.session import Session
+from coded_kmeans.client.connections.task_scope import TaskScope
+from coded_kmeans.cluster.launcher import LocalCluster
+from coded_kmeans.cluster.reconfiguration.files import ClusterFiles
+from coded_kmeans.cluster.reconfiguration.plan import ChangePlan, ChangeRequest, plan_change
+from coded_kmeans.cluster.reconfiguration.steps import Waiting, choose_step
+from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
+from coded_kmeans.net.interface import Identity
+from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
+
+POLL_SECONDS, MAXIMUM_POLL_SECONDS = 0.05, 1.0
+MAXIMUM_REVOCATION_COUNT = 1024
+"""Of one request."""
+COPY_GRACE_SECONDS = 1.0
+"""For the workers beyond a quorum. The others get the configuration in their next handshake."""
+
+
+@dataclass
+class Reconfiguration:
+    """`report` receives each step, and each thing that the command waits for, as a sentence."""
+
+    session: Session
+    files: ClusterFiles
+    request: ChangeRequest
+    consent_paths: Sequence[Path] = ()
+    report: Callable[[str], None] = lambda message: None
+    waiting_reason: str = "the cluster"
+
+    async def prepare_change(self) -> tuple[ChangePlan, list[str]]:
+        """Return the plan, and the holders whose consent it lacks. This changes nothing."""
+        session = self.session
+        if self.files.is_local == bool(self.request.inventory):
+            expected = "takes no --inventory" if self.files.is_local else "needs its --inventory"
+            raise InvalidInputError(f"cluster {self.files.directory} {expected}")
+        await self._confirm_configuration()
+        cluster, roster = session.cluster, self.request.match_processes(session.cluster)
+        self.files.check_metadata_store(cluster, roster)
+        try:
+            status = await self._get_status()
+        except UnavailableError:  # The coordinators may need their new addresses first. Each step checks again.
+            return plan_change(self.request, cluster, cluster.shape.groups, set()), []
+        plan = self._plan_change(status)
+        return plan, await self._list_missing_consents(plan, status)
+
+    async def _confirm_configuration(self) -> None:
+        """Adopt the latest configuration that a process has. An edited cluster file must never be signed (leak)."""
+        copies = await self.session.fetch_configurations(self.session.cluster.worker_indexes)
+        if not copies:
+            raise UnavailableError("no worker or coordinator answers; check that the cluster is running")
+        for source, copy in copies.items():
+            copy.configuration.check_predecessor(source, self.session.cluster, str(self.files.profile.cluster))
+        if not any(copy.is_stored for copy in copies.values()):
+            raise RefusedError(
+                f"no process has stored {Configuration.create(self.session.cluster)} since the upgrade; start every "
+                'host (see "Change `cluster.toml`" in docs/operator-guide.md)'
+            )
+
+    async def _get_status(self) -> ReconfigurationStatus:
+        """Raise UnavailableError unless it is of the session's configuration."""
+        await self.session.confirm_cluster()
+        status = await self.session.coordinator_pool.call(GetReconfigurationStatus(), ReconfigurationStatus)
+        if status.configuration_number != self.session.cluster.configuration_number:
+            raise UnavailableError(f"a coordinator has configuration {status.configuration_number}")
+        return status
+
+    def _plan_change(self, status: ReconfigurationStatus) -> ChangePlan:
+        former_members = {index for _, index in status.former_members}
+        return plan_change(self.request, self.session.cluster, status.groups, former_members)
+
+    async def _list_missing_consents(self, plan: ChangePlan, status: ReconfigurationStatus) -> list[str]:
+        """A lower T needs every holder that can upload, and every one that has an upload in a retained job."""
+        cluster, target = self.session.cluster, plan.target
+        if not target or target.privacy_threshold >= cluster.privacy_threshold or target == cluster.target_shape:
+            return []
+        revocation_ids = set((await self.session.get_cluster_status()).revocation_ids)
+
+        def is_removed(holder: str) -> bool:
+            return compute_identity_revocation_id(Identity("holder", holder)) in revocation_ids
+
+        holders = {each for each in self.files.list_holders() if not is_removed(each)}.union(status.holders)
+        for path in self.consent_paths:
+            holder, consent = load_consent(path, self.files.profile.ca_certificate, revocation_ids)
+            if consent.allows(cluster, target.privacy_threshold):
+                holders.discard(holder)
+        return [f"{each} (removed: delete its jobs)" if is_removed(each) else each for each in sorted(holders)]
+
+    def _check_consents(self, missing_holders: Sequence[str]) -> None:
+        if missing_holders:
+            raise RefusedError(
+                f"privacy threshold {self.request.privacy_threshold} needs the consent of holders "
+                f"{', '.join(missing_holders)}; each runs `cluster consent`, and --consent takes its output"
+            )
+
+    async def apply_change(self, missing_holders: Sequence[str]) -> None:
+        """Return when the change is complete. `missing_holders` is from `prepare_change`."""
+        self._check_consents(missing_holders)
+        session, authority = self.session, self.files.load_authority()
+        while True:
+            self.files.commit_configuration(cluster := session.cluster)
+            roster = self.request.match_processes(cluster)
+            if roster.cluster != cluster:
+                successor: ClusterConfig | None = roster.cluster.create_successor()
+            else:
+                for bundle in self.files.update_processes(roster):
+                    self.report(f"Copy {bundle} to its host, and start or restart it there")
+                successor = await self._wait_for_successor(cluster)
+            if successor is None:
+                return
+            if session.cluster is cluster:  # Otherwise the cluster has a configuration from another directory.
+                successor.validate()
+                self.files.commit_configuration(successor := authority.sign_configuration(successor))
+                session.adopt_if_later(encode_configuration(successor), "this command")
+                self.report(f"Signed configuration {successor.configuration_number}")
+
+    async def _wait_for_successor(self, cluster: ClusterConfig) -> ClusterConfig | None:
+        """Carry `cluster` to every process. Return the next configuration, or None once the change is complete."""
+        session, request = self.session, StoreConfiguration(encode_configuration(cluster))
+        workers = {index: WorkerCall(session.get_worker(index)) for index in range(len(cluster.worker_addresses))}
+        coordinators = {index: WorkerCall(peer) for index, peer in enumerate(session.coordinators)}
+        calls, delay_seconds = [*workers.values(), *coordinators.values()], POLL_SECONDS
+        async with TaskScope() as scope:
+            for call in calls:
+                scope.start_task(call.run(request, scope.notify_waiters))
+            await scope.wait_until(lambda: not any(call.is_first_attempt_pending for call in calls), COPY_GRACE_SECONDS)
+            while session.cluster is cluster:
+                try:
+                    step = await self._take_step(cluster, _list_successes(workers), _list_successes(coordinators))
+                except UnavailableError as error:
+                    step = Waiting(f"a coordinator: {error}")
+                if not isinstance(step, Waiting):
+                    return step
+                if step.reason != self.waiting_reason:
+                    self.waiting_reason = step.reason
+                    self.report(f"Waiting for {step.reason}")
+                await asyncio.sleep(delay_seconds := min(1.2 * delay_seconds, MAXIMUM_POLL_SECONDS))
+        return cluster
+
+    async def _take_step(
+        self, cluster: ClusterConfig, stored_workers: set[int], stored_coordinators: set[int]
+    ) -> ClusterConfig | Waiting | None:
+        if self.files.is_local:
+            await asyncio.to_thread(LocalCluster(self.files.directory).start_added_processes)
+        status = await self._get_status()
+        plan = self._plan_change(status)
+        step = choose_step(cluster, plan, status, stored_workers, stored_coordinators)
+        if isinstance(step, ClusterConfig) and step.target_shape and not cluster.target_shape:
+            self._check_consents(await self._list_missing_consents(plan, status))
+        if step is None:
+            await self._remove_retired_processes(cluster)
+        return step
+
+    async def _remove_retired_processes(self, cluster: ClusterConfig) -> None:
+        identities = [Identity("worker", str(index)) for index in cluster.retired_workers]
+        identities += [Identity("coordinator", str(index)) for index in cluster.retired_coordinators]
+        subjects = {compute_identity_revocation_id(each): f"retired {each.role} {each.name}" for each in identities}
+        if self.files.is_local:
+            await asyncio.to_thread(LocalCluster(self.files.directory).stop_retired_processes)
+        for start in range(0, len(subjects), MAXIMUM_REVOCATION_COUNT):
+            chunk = dict(list(subjects.items())[start:][:MAXIMUM_REVOCATION_COUNT])
+            await store_revocations(self.session, self.session.peer_certificates, list(chunk), chunk)
+
+
+def _list_successes(calls: dict[int, WorkerCall]) -> set[int]:
+    return {index for index, call in calls.items() if call.has_succeeded}

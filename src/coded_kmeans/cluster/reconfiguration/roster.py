@@ -1,0 +1,131 @@
+"""Matches the requested hosts with the processes of a configuration. A process keeps its index for life."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from coded_kmeans.api.config import ClusterConfig, normalize_operator
+from coded_kmeans.api.sites import Site, SiteHost
+from coded_kmeans.cluster.addresses import allocate_addresses, get_host, get_port
+from coded_kmeans.cluster.assignment import WorkerSlot
+from coded_kmeans.cluster.inventory import COORDINATOR_PORT_OFFSET, WORKER_PORT_OFFSET, Host, Inventory
+from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.net.addresses import format_address
+
+
+@dataclass(frozen=True)
+class Roster:
+    cluster: ClusterConfig
+    """The configuration with the added processes and the new addresses, and with its number unchanged."""
+    inventory: Inventory | None = None
+    workers: dict[int, WorkerSlot] = field(default_factory=dict)
+    coordinators: dict[int, Host] = field(default_factory=dict)
+    """Both by index, for the processes that the inventory lists."""
+
+
+def _add_processes(cluster: ClusterConfig, workers: Sequence[str], coordinators: Sequence[str]) -> ClusterConfig:
+    """`workers` and `coordinators` are all addresses, of which the last may be new."""
+    return replace(
+        cluster,
+        worker_addresses=tuple(workers),
+        coordinator_addresses=tuple(coordinators),
+        added_worker_count=cluster.added_worker_count + len(workers) - len(cluster.worker_addresses),
+    )
+
+
+def match_local_processes(cluster: ClusterConfig, worker_count: int | None, coordinator_count: int | None) -> Roster:
+    """Add processes on the cluster's loopback host until it has these counts."""
+    added_worker_count = max((worker_count or 0) - len(cluster.worker_indexes), 0)
+    added_count = added_worker_count + max((coordinator_count or 0) - len(cluster.coordinator_indexes), 0)
+    workers, coordinators = cluster.worker_addresses, cluster.coordinator_addresses
+    addresses = tuple(allocate_addresses(added_count, workers + coordinators))
+    return Roster(
+        _add_processes(cluster, workers + addresses[:added_worker_count], coordinators + addresses[added_worker_count:])
+    )
+
+
+class _HostIndexes:
+    """The indexes of the processes of one role on each host, in the order of their ports."""
+
+    def __init__(self, addresses: Sequence[str], indexes: Iterable[int]) -> None:
+        self._indexes = defaultdict[str, list[int]](list)
+        for index in sorted(indexes, key=lambda index: get_port(addresses[index])):
+            self._indexes[get_host(addresses[index]).lower()].append(index)
+
+    def find_indexes(self, host: Host) -> list[int]:
+        current, previous = (self._indexes[(each or "").lower()] for each in (host.address, host.previous_address))
+        if current and previous and current is not previous:
+            raise InvalidInputError(
+                f"host {host.address} has previous_address {host.previous_address}, but the cluster has both hosts"
+            )
+        return current or previous
+
+
+def _keep_control_hosts(cluster: ClusterConfig, inventory: Inventory) -> Inventory:
+    """If `cluster init` has chosen the hosts of the coordinators and etcd members, further sites do not move them."""
+    if any(host.coordinator or host.etcd for host in inventory.hosts):
+        return inventory
+    indexes = _HostIndexes(cluster.coordinator_addresses, cluster.coordinator_indexes)
+    hosts = (
+        replace(host, coordinator=True, etcd=True) if indexes.find_indexes(host) else host for host in inventory.hosts
+    )
+    return replace(inventory, hosts=tuple(hosts))
+
+
+def _list_sites(cluster: ClusterConfig, inventory: Inventory, leaving_addresses: Iterable[str]) -> tuple[Site, ...]:
+    """A host that the inventory omits stays in its site until it is retired, because its peers need its routes."""
+    sites = {site.name: site for site in inventory.list_sites()}
+    leaving_hosts = set(map(get_host, leaving_addresses)).difference(host.address for host in inventory.hosts)
+    for site in cluster.sites:
+        if hosts := tuple[SiteHost, ...](host for host in site.hosts if host.address in leaving_hosts):
+            kept = sites.get(site.name) or replace(site, hosts=())
+            sites[site.name] = replace(kept, hosts=kept.hosts + hosts)
+    return tuple(sites.values())
+
+
+def _list_operators(cluster: ClusterConfig, workers: dict[int, WorkerSlot], worker_count: int) -> tuple[str, ...]:
+    operators = dict(enumerate(cluster.worker_operators or map(get_host, cluster.worker_addresses)))
+    for index, (host, _) in workers.items():
+        if index < len(cluster.worker_operators) and normalize_operator(operators[index]) != host.operator_name:
+            raise InvalidInputError(
+                f"worker {index} on host {host.address} belongs to operator {operators[index]!r}, not to "
+                f"{host.operator_name!r}, and both would have seen its shares; retire the host, and then add it again"
+            )
+        operators[index] = operators[index] if index < len(cluster.worker_operators) else host.operator_name
+    return tuple(operators[index] for index in range(worker_count))
+
+
+def match_inventory(cluster: ClusterConfig, inventory: Inventory) -> Roster:
+    """A host is identified by its address, or else by its `previous_address`."""
+    inventory = _keep_control_hosts(cluster, inventory)
+
+    def match_slots(addresses: dict[int, str], indexes: list[int], slots: list[WorkerSlot]) -> dict[int, WorkerSlot]:
+        """Return `slots` by index, and write their addresses to `addresses`."""
+        host_indexes, matched = _HostIndexes(list(addresses.values()), indexes), dict[int, WorkerSlot]()
+        for slot in slots:
+            known_indexes = host_indexes.find_indexes(slot.host)
+            index = known_indexes[ordinal] if (ordinal := slot.ordinal) < len(known_indexes) else len(addresses)
+            if index in matched:
+                raise InvalidInputError(f"hosts {matched[index].host.address} and {slot.host.address} are the same")
+            matched[index] = slot
+            addresses[index] = format_address(slot.host.address, slot.host.base_port + slot.port_offset)
+        return matched
+
+    worker_addresses = dict(enumerate(cluster.worker_addresses))
+    slots = [WorkerSlot(host, WORKER_PORT_OFFSET + each) for host in inventory.hosts for each in range(host.workers)]
+    workers = match_slots(worker_addresses, cluster.worker_indexes, slots)
+    coordinator_addresses = dict(enumerate(cluster.coordinator_addresses))
+    slots = [WorkerSlot(host, COORDINATOR_PORT_OFFSET) for host in inventory.coordinator_hosts]
+    coordinators = match_slots(coordinator_addresses, cluster.coordinator_indexes, slots)
+    leaving_addresses = [worker_addresses[index] for index in cluster.worker_indexes if index not in workers]
+    leaving_addresses += [
+        coordinator_addresses[each] for each in cluster.coordinator_indexes if each not in coordinators
+    ]
+    changed = replace(
+        _add_processes(cluster, list(worker_addresses.values()), list(coordinator_addresses.values())),
+        worker_operators=_list_operators(cluster, workers, len(worker_addresses)),
+        sites=_list_sites(cluster, inventory, leaving_addresses),
+    )
+    return Roster(changed, inventory, workers, {index: slot.host for index, slot in coordinators.items()})

@@ -1,0 +1,85 @@
+"""The order of the configurations of one change, and the condition for signing each, without I/O.
+
+| Configuration | Signed once |
+|---|---|
+| Added processes and new addresses | At once, by `procedure.py` |
+| A target shape | Its new members run, and no job is open or running |
+| That shape in effect | Its groups hold every result, every record and the audit log |
+| Retired processes | The earlier shares are deleted, and a remaining coordinator runs |
+
+All but the first also need the previous configuration on a quorum of each group.
+"""
+
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.reconfiguration_requests import ReconfigurationStatus
+from coded_kmeans.api.shapes import Shape
+from coded_kmeans.cluster.reconfiguration.plan import ChangePlan
+
+LISTED_JOB_COUNT = 5
+
+
+class Waiting(NamedTuple):
+    reason: str
+    """Completes "Waiting for"."""
+
+
+def _format_jobs(job_ids: Sequence[str]) -> str:
+    omitted_count = len(job_ids) - LISTED_JOB_COUNT
+    return ", ".join(job_ids[:LISTED_JOB_COUNT]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
+
+
+def _list_missing_members(groups: Sequence[Sequence[int]], fault_threshold: int, workers: Collection[int]) -> list[int]:
+    """Return the members outside `workers` of the groups that have no quorum in it."""
+    missing = [[index for index in members if index not in workers] for members in groups]
+    return sorted(index for each in missing if len(each) > fault_threshold for index in each)
+
+
+def _wait_for_jobs(status: ReconfigurationStatus) -> Waiting | None:
+    return Waiting(f"the end of jobs {_format_jobs(status.active_job_ids)}") if status.active_job_ids else None
+
+
+def _wait_for_members(target: Shape, status: ReconfigurationStatus) -> Waiting | None:
+    """A host that was never started must not use up the fault threshold of its first group."""
+    missing = set(target.members).difference(status.usable_workers, *status.groups)
+    missing.update(_list_missing_members(target.groups, target.fault_threshold, status.usable_workers))
+    return Waiting(f"workers {sorted(missing)} to run with writable disks") if missing else None
+
+
+def _wait_for_transfer(status: ReconfigurationStatus) -> Waiting | None:
+    if status.untransferred_job_ids:
+        return Waiting(f"the transfer of the results of jobs {_format_jobs(status.untransferred_job_ids)}")
+    if status.incomplete_groups:
+        return Waiting(f"the new groups {list(status.incomplete_groups)} to store the records and the audit log")
+    return None
+
+
+def choose_step(
+    cluster: ClusterConfig,
+    plan: ChangePlan,
+    status: ReconfigurationStatus,
+    stored_workers: Collection[int],
+    stored_coordinators: Collection[int],
+) -> ClusterConfig | Waiting | None:
+    """Return the next configuration, or None if the change is complete. The stored processes have `cluster` on disk."""
+    if cluster.target_shape and cluster.target_shape != plan.target:
+        return cluster.create_successor(target_shape=None)
+    if missing := _list_missing_members(status.groups, cluster.fault_threshold, stored_workers):
+        return Waiting(f"workers {missing} to store configuration {cluster.configuration_number}")
+    if cluster.target_shape:
+        return _wait_for_jobs(status) or _wait_for_transfer(status) or cluster.apply_target()
+    if target := plan.target:
+        successor = cluster.add_target(target.privacy_threshold, target.fault_threshold, target.groups)
+        return _wait_for_members(target, status) or _wait_for_jobs(status) or successor
+    if status.obsolete_object_count:
+        return Waiting("the workers to delete the shares of the earlier groups")
+    if not (plan.leaving_workers or plan.leaving_coordinators):
+        return None
+    if (remaining := set(cluster.coordinator_indexes) - set(plan.leaving_coordinators)).isdisjoint(stored_coordinators):
+        return Waiting(f"one of the coordinators {sorted(remaining)} to run")
+    return cluster.create_successor(
+        retired_workers=tuple(sorted((*cluster.retired_workers, *plan.leaving_workers))),
+        retired_coordinators=tuple(sorted((*cluster.retired_coordinators, *plan.leaving_coordinators))),
+    )

@@ -1,0 +1,1 @@
+"""A coordinator's part in a change of the configuration."""

@@ -1,0 +1,63 @@
+"""What `cluster reconfigure` waits for before it signs the next configuration."""
+
+from collections import Counter
+
+from coded_kmeans.api.audit_copies import AUDIT_SCOPE, decode_entry, is_segment_name
+from coded_kmeans.api.reconfiguration_requests import ReconfigurationStatus
+from coded_kmeans.api.records import CLUSTER_SCOPE
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.reconfiguration.transfers import count_obsolete_objects, list_untransferred_jobs
+from coded_kmeans.coordinator.recovery.record_table import RecordTable
+from coded_kmeans.errors import UnavailableError
+from coded_kmeans.mpc.runtime.messages import build_mask
+
+
+def _find_record_replicas(context: Context, table: RecordTable) -> int:
+    """Return the bitmap of the trusted workers that hold every record."""
+    view = context.view
+    workers = ~build_mask(view.unverified_workers)
+    for scope in (CLUSTER_SCOPE, *view.jobs, *view.tombstones):
+        for version in table.get_records(scope):
+            workers &= table.get_replicas(version)
+    return workers
+
+
+def _find_audit_replicas(context: Context) -> int:
+    """Return the bitmap of the workers with the same audit segments as 2 S + 1 members of group 0.
+
+    None counts while the entry of a change is pending, because its outcome depends on the present placement.
+    """
+    entries = (decode_entry(each.value) for each in context.view.pending_audit_entries.values())
+    if any(entry and entry.is_change for entry in entries):
+        return 0
+    names = set(filter(is_segment_name, context.registry.job_objects.get(AUDIT_SCOPE, ())))
+    segments = {index: frozenset(names & link.objects) for index, link in context.registry.links.items()}
+    counts = Counter(segments[index] for index in context.get_members(0) if index in segments)
+    return build_mask(index for index, each in segments.items() if counts[each] >= context.read_quorum)
+
+
+def _list_incomplete_groups(context: Context, table: RecordTable) -> tuple[int, ...]:
+    if not (target := context.cluster.target_shape):
+        return ()
+    workers = _find_record_replicas(context, table) & _find_audit_replicas(context)
+    counts = ((workers & build_mask(members)).bit_count() for members in target.groups)
+    return tuple(index for index, count in enumerate(counts) if count < target.group_size - target.fault_threshold)
+
+
+def get_reconfiguration_status(context: Context, table: RecordTable) -> ReconfigurationStatus:
+    """The view must be refreshed, and agree with the records of a quorum."""
+    cluster, view, registry = context.cluster, context.view, context.registry
+    if view.configuration_number != cluster.configuration_number:
+        raise UnavailableError(f"the metadata store does not have configuration {cluster.configuration_number} yet")
+    responsive = set(registry.get_responsive_workers(cluster.worker_indexes)) - set(context.suspects.excluded_workers)
+    return ReconfigurationStatus(
+        configuration_number=cluster.configuration_number,
+        groups=view.placement.groups,
+        former_members=view.placement.former_members,
+        usable_workers=tuple(index for index in sorted(responsive) if not registry.links[index].heartbeat.write_error),
+        active_job_ids=tuple(job_id for job_id, each in view.jobs.items() if each.job.state in ("open", "running")),
+        holders=tuple(sorted({manifest.holder for each in view.jobs.values() for manifest in each.manifests})),
+        untransferred_job_ids=tuple(list_untransferred_jobs(context)) if cluster.target_shape else (),
+        incomplete_groups=_list_incomplete_groups(context, table),
+        obsolete_object_count=count_obsolete_objects(context),
+    )

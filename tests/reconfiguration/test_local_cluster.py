@@ -1,0 +1,91 @@
+"""`cluster reconfigure` on a running local cluster."""
+
+import shutil
+
+import numpy as np
+
+from coded_kmeans import Client
+from coded_kmeans.cluster.directory import initialize_cluster
+from coded_kmeans.cluster.launcher import LocalCluster
+from coded_kmeans.cluster.readiness import wait_until_ready
+from tests.cli.support import CommandRunner, assign_rows, compute_centers, write_inputs
+from tests.support.configuration import read_files
+
+
+class RunningCluster:
+    """Holder `a` has its own copy of the cluster file, as a bank does."""
+
+    def __init__(self, path, **options):
+        self.path, self.directory = path, path / "cluster"
+        self.runner, self.rows = CommandRunner(path), write_inputs(path)
+        initialize_cluster(self.directory, holders=["a", "b"], **options)
+        shutil.copytree(self.directory / "profiles", path / "bank/profiles")
+        for name in ("cluster.toml", "ca.crt"):
+            shutil.copy(self.directory / name, path / "bank")
+        self.launcher, self.holder_profile = LocalCluster(self.directory), path / "bank/profiles/a.toml"
+
+    def __enter__(self):
+        self.admin, self.holder = Client(self.directory / "profiles/admin.toml"), Client(self.holder_profile)
+        self.start()
+        return self
+
+    def __exit__(self, *_):
+        self.admin.close()
+        self.holder.close()
+        self.launcher.stop()
+
+    def start(self):
+        self.launcher.start(detach=False)
+        wait_until_ready(self.directory)
+
+    def reconfigure(self, *options):
+        return self.runner.run_command("cluster", "reconfigure", self.directory, "--timeout", 120, *options)
+
+    def create_job(self):
+        self.holder.upload(job_id := self.admin.create_job(self.path / "job.toml"), self.rows["a"])
+        return job_id
+
+    def finish_job(self, job_id):
+        self.admin.seal_job(job_id)
+        self.admin.wait_for_job(job_id, timeout_seconds=120)
+        self.assert_result(job_id)
+        return job_id
+
+    def assert_result(self, job_id):
+        result, centers = self.holder.download(job_id), compute_centers({"a": self.rows["a"]}, 2)
+        np.testing.assert_array_equal(result.quantized_centers, centers)
+        np.testing.assert_array_equal(result.labels_, assign_rows(self.rows["a"], centers))
+
+
+def test_spare_joins_during_a_job_and_replaces_a_member(tmp_path):
+    with RunningCluster(tmp_path, worker_count=4, privacy_threshold=1, fault_threshold=1) as cluster:
+        job_id, files = cluster.create_job(), read_files(cluster.directory, "*.toml")
+        assert "worker 4  joins at" in cluster.reconfigure("--workers", 5, "--dry-run")
+        assert read_files(cluster.directory, "*.toml") == files
+        assert cluster.reconfigure("--workers", 5).endswith("Configuration 1 is in effect\n")
+        assert cluster.admin.replace_worker(0).groups == ((4, 1, 2, 3),)
+        cluster.finish_job(job_id)
+        assert "worker 0  retires" in cluster.reconfigure("--workers", 4)
+        assert "no difference" in cluster.reconfigure("--workers", 4)
+        status = cluster.admin.get_cluster_status()
+        assert (status.configuration_number, len(status.revocation_ids)) == (2, 1)
+        cluster.launcher.stop()
+        shutil.rmtree(cluster.directory / "metadata/sqlite")
+        cluster.start()
+        assert [each.index for each in cluster.launcher.get_processes()["workers"]] == [1, 2, 3, 4]
+        assert cluster.admin.get_cluster_status().groups == ((4, 1, 2, 3),)
+        cluster.assert_result(job_id)
+        entries = [each for each in cluster.admin.list_audit_entries() if each.action == "reconfigure"]
+        assert {each.details["configuration_number"] for each in entries} == {1, 2}
+
+
+def test_groups_change_after_a_cancelled_job(tmp_path):
+    with RunningCluster(tmp_path, worker_count=4, privacy_threshold=1, fault_threshold=1) as cluster:
+        job_id = cluster.create_job()
+        arguments = "cluster", "reconfigure", cluster.directory, "--workers", 7, "--fault-threshold", 2
+        with cluster.runner.start_command(*arguments) as process:
+            assert any(f"Waiting for the end of jobs {job_id}" in line for line in process.stderr)
+            cluster.admin.cancel_job(job_id)
+            assert process.wait(120) == 0, process.stderr.read()
+        assert cluster.admin.get_cluster_status().fault_threshold == 2
+        cluster.finish_job(cluster.create_job())
