@@ -19,7 +19,7 @@ FAST_MODULES_OF_SLOW_DIRECTORIES = {
     "masks": ("preemption", "slicing", "store"),
     "metadata": ("contract", "sqlite"),
     "privacy": ("center_leaks", "degree_check", "documented_conditions", "release", "seeds", "two_jobs"),
-    "reconfiguration": (),
+    "reconfiguration": ("files", "plan", "signatures"),
     "simulation": ("concealed_rollbacks", "invariants", "leases", "regressions", "unconfirmed_reads"),
     "sites": (),
     "starts": ("memory", "reference"),

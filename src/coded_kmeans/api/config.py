@@ -127,14 +127,25 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
             added_worker_count=self.added_worker_count + len(addresses),
         )
 
-    def add_target(self, privacy_threshold: int, fault_threshold: int, groups: Sequence[Sequence[int]]) -> Self:
+    def add_target(
+        self,
+        privacy_threshold: int,
+        fault_threshold: int,
+        groups: Sequence[Sequence[int]],
+        replaced_workers: Sequence[int] = (),
+    ) -> Self:
         """Return the next configuration, which transfers the retained results to this shape."""
         target = Shape(
             number=self.configuration_number + 1,
             privacy_threshold=privacy_threshold,
             fault_threshold=fault_threshold,
             groups=tuple(map(tuple, groups)),
+            replaced_workers=tuple(replaced_workers),
         )
+        return self.set_target(target)
+
+    def set_target(self, target: Shape) -> Self:
+        """As `add_target`. `target.number` must be that of the result."""
         return self.create_successor(shapes=self.shapes or (self.shape,), target_shape=target)
 
     def apply_target(self) -> Self:

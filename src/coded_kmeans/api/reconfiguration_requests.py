@@ -30,8 +30,8 @@ class ReconfigurationStatus(Message, frozen=True, kw_only=True):
     configuration_number: int
     """The metadata store has it too, so no coordinator can change a job under an earlier one."""
     groups: Groups
-    former_members: tuple[tuple[int, int], ...]
-    """The group index and worker index of each replaced worker."""
+    former_members: tuple[int, ...]
+    """The workers that spares have replaced under the present shape."""
     usable_workers: tuple[int, ...]
     """Those that are responsive, can write, and are not excluded."""
     active_job_ids: tuple[str, ...]

@@ -12,6 +12,8 @@ class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     fault_threshold: int
     groups: tuple[tuple[int, ...], ...]
     """The worker index at each position of each group, before any replacement."""
+    replaced_workers: tuple[int, ...] = ()
+    """Those that spares have replaced under earlier shapes. They may be untrusted, so they are not spares."""
 
     @property
     def group_size(self) -> int:

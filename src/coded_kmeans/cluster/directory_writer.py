@@ -244,11 +244,31 @@ def _write_members(directory: Path, cluster_id: str, layout: Layout) -> Certific
     authority.save(directory / "etcd-ca.crt", directory / "etcd-ca.key")
     issuer = authority if layout.has_keys else None
     for index, endpoint in enumerate(layout.members):
-        process_directory, fields = _create_process(endpoint, "metadata", issuer, Identity("metadata", str(index)))
-        copy_public_file(directory / "etcd-ca.crt", endpoint.root)
-        config = MemberConfig(**fields, endpoints=get_addresses(layout.members), peer_addresses=layout.peer_addresses)
-        write_config(process_directory / "config.toml", config)
+        write_member(directory, endpoint, index, issuer, get_addresses(layout.members), layout.peer_addresses)
     return authority
+
+
+def write_member(
+    directory: Path,
+    endpoint: Endpoint,
+    index: int,
+    issuer: CertificateAuthority | None,
+    endpoints: tuple[str, ...],
+    peer_addresses: tuple[str, ...],
+) -> None:
+    process_directory, fields = _create_process(endpoint, "metadata", issuer, Identity("metadata", str(index)))
+    copy_public_file(directory / "etcd-ca.crt", endpoint.root)
+    config = MemberConfig(**fields, endpoints=endpoints, peer_addresses=peer_addresses)
+    write_config(process_directory / "config.toml", config)
+
+
+def update_config(path: Path, **changes: str | list[str]) -> bool:
+    """Set these keys of a TOML file, and return whether it has changed."""
+    fields = msgspec.toml.decode(path.read_bytes())
+    if is_changed := bool(fields | changes != fields):
+        with open_atomic_file(path) as file:
+            file.write(msgspec.toml.encode(fields | changes))
+    return is_changed
 
 
 def copy_public_file(path: Path, directory: Path) -> None:

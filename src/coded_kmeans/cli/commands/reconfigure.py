@@ -87,14 +87,14 @@ def reconfigure_cluster(
             change = Reconfiguration(session, files, request, consents, _print_step)
             plan, missing_holders = await change.prepare_change()
             rows = describe_change(session.cluster, plan)
+            if members := files.find_new_members(plan.roster):
+                rows.append(("etcd members", f"become {', '.join(members)}, once their hosts start an empty store"))
             rows += [("consent", f"is missing from {', '.join(missing_holders)}")] if missing_holders else []
             print_table(rows or [("no difference", "")])
             sys.stdout.flush()
-            if target := plan.target:
-                successor = plan.roster.cluster.add_target(
-                    target.privacy_threshold, target.fault_threshold, target.groups
-                )
-                for warning in filter(None, [describe_missing_checks(successor.apply_target()), *plan.warnings]):
+            if plan.target:
+                successor = plan.roster.cluster.set_target(plan.target).apply_target()
+                for warning in filter(None, [describe_missing_checks(successor), *plan.warnings]):
                     _print_step(f"warning: {warning}")
             try:
                 async with asyncio.timeout(timeout_seconds):

@@ -6,8 +6,6 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-import msgspec
-
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, Profile, load_config, parse_config
 from coded_kmeans.api.signed_configuration import copy_signed_fields
 from coded_kmeans.cluster.certificates import CertificateAuthority
@@ -15,15 +13,17 @@ from coded_kmeans.cluster.directory import create_host_endpoint
 from coded_kmeans.cluster.directory_writer import (
     Endpoint,
     copy_public_file,
+    update_config,
     write_config,
     write_coordinator,
     write_worker,
 )
-from coded_kmeans.cluster.inventory import COORDINATOR_PORT_OFFSET, ETCD_CLIENT_PORT_OFFSET
+from coded_kmeans.cluster.inventory import COORDINATOR_PORT_OFFSET, Host
+from coded_kmeans.cluster.reconfiguration.etcd_members import order_members, write_members
 from coded_kmeans.cluster.reconfiguration.roster import Roster
 from coded_kmeans.errors import InvalidInputError, RefusedError
 from coded_kmeans.service.configuration_file import mark_retired
-from coded_kmeans.storage.files import open_atomic_file, sync_directory
+from coded_kmeans.storage.files import sync_directory
 
 
 class ClusterFiles:
@@ -64,28 +64,37 @@ class ClusterFiles:
             raise InvalidInputError(f"{self.directory} has no coordinator's config.toml; restore the bundles in it")
         return load_config(directories[max(directories)] / "config.toml", CoordinatorConfig)
 
-    def check_metadata_store(self, cluster: ClusterConfig, roster: Roster) -> None:
-        """Raise InvalidInputError unless the coordinators of `roster` can reach the present store."""
-        endpoints = self._load_coordinator_config().etcd_endpoints
-        if (
-            endpoints
-            and self._has_keys
-            and len(roster.cluster.coordinator_addresses) > len(cluster.coordinator_addresses)
-        ):
-            self.load_authority("etcd-ca")
+    def find_new_members(self, roster: Roster) -> dict[str, Host]:
+        """Return all etcd members by client address if the inventory changes them, and otherwise none."""
         if roster.inventory is None:
-            return
-        hosts = roster.inventory.etcd_hosts
-        requested = [create_host_endpoint(self.directory, host, ETCD_CLIENT_PORT_OFFSET).address for host in hosts]
-        if sorted(requested) != sorted(endpoints):
+            return {}
+        endpoints = self._load_coordinator_config().etcd_endpoints
+        members = order_members(self.directory, roster.inventory.etcd_hosts, endpoints)
+        if bool(members) != bool(endpoints):
             raise InvalidInputError(
-                f"the inventory has the etcd members {requested}, and the cluster {list(endpoints)}; "
-                "`cluster reconfigure` does not change them"
+                f"the inventory has {len(members)} etcd members and the cluster {len(endpoints)}; "
+                "`cluster reconfigure` does not change between SQLite and etcd"
             )
-        if not endpoints and list(roster.coordinators) != cluster.coordinator_indexes:
+        return {} if tuple(members) == endpoints else members
+
+    def check_change(self, cluster: ClusterConfig, roster: Roster) -> None:
+        """Raise InvalidInputError if a later step would lack a key of a CA, or the coordinators their store."""
+        has_etcd = bool(self._load_coordinator_config().etcd_endpoints)
+        adds_coordinator = len(roster.cluster.coordinator_addresses) > len(cluster.coordinator_addresses)
+        if (self.find_new_members(roster) or adds_coordinator) and has_etcd and self._has_keys:
+            self.load_authority("etcd-ca")
+        if roster.inventory and not has_etcd and list(roster.coordinators) != cluster.coordinator_indexes:
             raise InvalidInputError(
                 "the coordinator's host has the SQLite store, so it cannot be retired; move it with previous_address"
             )
+
+    def update_members(self, roster: Roster) -> list[Path]:
+        """Write the etcd members of `roster`. If they have changed, return the bundles that this affects."""
+        if not (members := self.find_new_members(roster)):
+            return []
+        issuer = self.load_authority("etcd-ca") if self._has_keys else None
+        public_files = self.directory / "ca.crt", self.profile.cluster
+        return sorted(write_members(self.directory, list(members.values()), issuer, public_files))
 
     def commit_configuration(self, cluster: ClusterConfig) -> None:
         """The administrator's cluster file is written first. A repetition of the command continues from it."""
@@ -152,10 +161,5 @@ def _update_cluster_file(path: Path, cluster: ClusterConfig) -> None:
 
 def _update_listen_addresses(process_directory: Path, endpoint: Endpoint) -> bool:
     """Return whether the process's `config.toml` has changed. Its other keys stay."""
-    fields = msgspec.toml.decode((path := process_directory / "config.toml").read_bytes())
-    updated = fields | {"listen_address": endpoint.listen_address}
-    updated |= {"monitoring_address": endpoint.monitoring_address} if endpoint.monitoring_address else {}
-    if updated != fields:
-        with open_atomic_file(path) as file:
-            file.write(msgspec.toml.encode(updated))
-    return bool(updated != fields)
+    changes = {"monitoring_address": endpoint.monitoring_address} if endpoint.monitoring_address else {}
+    return update_config(process_directory / "config.toml", listen_address=endpoint.listen_address, **changes)

@@ -86,25 +86,29 @@ def _describe_shape(shape: Shape) -> tuple[int, int, int, int]:
     return shape.privacy_threshold, shape.fault_threshold, shape.group_size, shape.group_count
 
 
-def plan_change(request: ChangeRequest, cluster: ClusterConfig, groups: Groups, former_members: set[int]) -> ChangePlan:
+def plan_change(
+    request: ChangeRequest, cluster: ClusterConfig, groups: Groups, former_members: Sequence[int]
+) -> ChangePlan:
     """Raise InvalidInputError if the requested cluster is invalid. A replaced worker joins no new group."""
     roster = request.match_processes(cluster)
     roster.cluster.validate()
-    leaving_workers = tuple(_list_leaving_workers(request, roster, groups, former_members))
+    replaced_workers = {*former_members, *cluster.shape.replaced_workers}.difference(cluster.retired_workers)
+    leaving_workers = tuple(_list_leaving_workers(request, roster, groups, replaced_workers))
     coordinators = roster.cluster.coordinator_indexes
     kept_coordinators = roster.coordinators if roster.inventory else coordinators[: request.coordinator_count]
     leaving_coordinators = tuple(index for index in coordinators if index not in kept_coordinators)
-    workers = [each for each in roster.cluster.worker_indexes if each not in {*leaving_workers, *former_members}]
+    workers = [each for each in roster.cluster.worker_indexes if each not in {*leaving_workers, *replaced_workers}]
     sizes = _choose_sizes(request, cluster, len(workers))
     if sizes == _describe_shape(cluster.shape) and set(workers).issuperset(sum(groups, ())):
         return ChangePlan(roster, leaving_workers, leaving_coordinators, None)
     target_groups, warnings = _assign_target(roster, workers, sizes)
-    successor = roster.cluster.add_target(*sizes[:2], target_groups)
+    successor = roster.cluster.add_target(*sizes[:2], target_groups, sorted(replaced_workers))
     successor.validate()
     target, signed_target = successor.target_shape, cluster.target_shape
     assert target is not None
     if signed_target and _describe_shape(signed_target) == _describe_shape(target):
-        target = signed_target if set(workers).issuperset(signed_target.members) else target
+        is_usable = set(workers).issuperset(signed_target.members)
+        target = signed_target if is_usable and replaced_workers <= set(signed_target.replaced_workers) else target
     return ChangePlan(roster, leaving_workers, leaving_coordinators, target, tuple(warnings))
 
 

@@ -10,7 +10,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.api.configuration import Configuration
 from coded_kmeans.api.reconfiguration_requests import (
     GetReconfigurationStatus,
     ReconfigurationStatus,
@@ -36,6 +35,8 @@ MAXIMUM_REVOCATION_COUNT = 1024
 COPY_GRACE_SECONDS = 1.0
 """For the workers beyond a quorum. The others get the configuration in their next handshake."""
 
+MEMBER_INSTRUCTIONS = 'The etcd members have changed. Follow "etcd members" in docs/reconfiguration.md on these hosts:'
+
 
 @dataclass
 class Reconfiguration:
@@ -56,11 +57,11 @@ class Reconfiguration:
             raise InvalidInputError(f"cluster {self.files.directory} {expected}")
         await self._confirm_configuration()
         cluster, roster = session.cluster, self.request.match_processes(session.cluster)
-        self.files.check_metadata_store(cluster, roster)
+        self.files.check_change(cluster, roster)
         try:
             status = await self._get_status()
         except UnavailableError:  # The coordinators may need their new addresses first. Each step checks again.
-            return plan_change(self.request, cluster, cluster.shape.groups, set()), []
+            return plan_change(self.request, cluster, cluster.shape.groups, ()), []
         plan = self._plan_change(status)
         return plan, await self._list_missing_consents(plan, status)
 
@@ -73,7 +74,7 @@ class Reconfiguration:
             copy.configuration.check_predecessor(source, self.session.cluster, str(self.files.profile.cluster))
         if not any(copy.is_stored for copy in copies.values()):
             raise RefusedError(
-                f"no process has stored {Configuration.create(self.session.cluster)} since the upgrade; start every "
+                "no process has stored the values of the cluster file since the upgrade; start every "
                 'host (see "Change `cluster.toml`" in docs/operator-guide.md)'
             )
 
@@ -86,8 +87,7 @@ class Reconfiguration:
         return status
 
     def _plan_change(self, status: ReconfigurationStatus) -> ChangePlan:
-        former_members = {index for _, index in status.former_members}
-        return plan_change(self.request, self.session.cluster, status.groups, former_members)
+        return plan_change(self.request, self.session.cluster, status.groups, status.former_members)
 
     async def _list_missing_consents(self, plan: ChangePlan, status: ReconfigurationStatus) -> list[str]:
         """A lower T needs every holder that can upload, and every one that has an upload in a retained job."""
@@ -117,6 +117,7 @@ class Reconfiguration:
         """Return when the change is complete. `missing_holders` is from `prepare_change`."""
         self._check_consents(missing_holders)
         session, authority = self.session, self.files.load_authority()
+        first = session.cluster
         while True:
             self.files.commit_configuration(cluster := session.cluster)
             roster = self.request.match_processes(cluster)
@@ -125,7 +126,9 @@ class Reconfiguration:
             else:
                 for bundle in self.files.update_processes(roster):
                     self.report(f"Copy {bundle} to its host, and start or restart it there")
-                successor = await self._wait_for_successor(cluster)
+                if bundles := self.files.update_members(roster):
+                    self.report(f"{MEMBER_INSTRUCTIONS} {', '.join(each.name for each in bundles)}")
+                successor = await self._wait_for_successor(cluster, first)
             if successor is None:
                 return
             if session.cluster is cluster:  # Otherwise the cluster has a configuration from another directory.
@@ -134,11 +137,16 @@ class Reconfiguration:
                 session.adopt_if_later(encode_configuration(successor), "this command")
                 self.report(f"Signed configuration {successor.configuration_number}")
 
-    async def _wait_for_successor(self, cluster: ClusterConfig) -> ClusterConfig | None:
-        """Carry `cluster` to every process. Return the next configuration, or None once the change is complete."""
+    async def _wait_for_successor(self, cluster: ClusterConfig, first: ClusterConfig) -> ClusterConfig | None:
+        """Return the next configuration, or None once the change is complete.
+
+        Meanwhile, carry `cluster` to the processes that were not retired in `first`, where this command began.
+        """
         session, request = self.session, StoreConfiguration(encode_configuration(cluster))
-        workers = {index: WorkerCall(session.get_worker(index)) for index in range(len(cluster.worker_addresses))}
-        coordinators = {index: WorkerCall(peer) for index, peer in enumerate(session.coordinators)}
+        worker_indexes = sorted({*first.worker_indexes, *cluster.worker_indexes})
+        coordinator_indexes = sorted({*first.coordinator_indexes, *cluster.coordinator_indexes})
+        workers = {index: WorkerCall(session.get_worker(index)) for index in worker_indexes}
+        coordinators = {index: WorkerCall(session.coordinators[index]) for index in coordinator_indexes}
         calls, delay_seconds = [*workers.values(), *coordinators.values()], POLL_SECONDS
         async with TaskScope() as scope:
             for call in calls:

@@ -71,8 +71,7 @@ def choose_step(
     if cluster.target_shape:
         return _wait_for_jobs(status) or _wait_for_transfer(status) or cluster.apply_target()
     if target := plan.target:
-        successor = cluster.add_target(target.privacy_threshold, target.fault_threshold, target.groups)
-        return _wait_for_members(target, status) or _wait_for_jobs(status) or successor
+        return _wait_for_members(target, status) or _wait_for_jobs(status) or cluster.set_target(target)
     if status.obsolete_object_count:
         return Waiting("the workers to delete the shares of the earlier groups")
     if not (plan.leaving_workers or plan.leaving_coordinators):
@@ -80,6 +79,7 @@ def choose_step(
     if (remaining := set(cluster.coordinator_indexes) - set(plan.leaving_coordinators)).isdisjoint(stored_coordinators):
         return Waiting(f"one of the coordinators {sorted(remaining)} to run")
     return cluster.create_successor(
+        sites=plan.roster.inventory.list_sites() if plan.roster.inventory else cluster.sites,
         retired_workers=tuple(sorted((*cluster.retired_workers, *plan.leaving_workers))),
         retired_coordinators=tuple(sorted((*cluster.retired_coordinators, *plan.leaving_coordinators))),
     )

@@ -53,7 +53,7 @@ def get_reconfiguration_status(context: Context, table: RecordTable) -> Reconfig
     return ReconfigurationStatus(
         configuration_number=cluster.configuration_number,
         groups=view.placement.groups,
-        former_members=view.placement.former_members,
+        former_members=tuple(index for _, index in view.placement.former_members),
         usable_workers=tuple(index for index in sorted(responsive) if not registry.links[index].heartbeat.write_error),
         active_job_ids=tuple(job_id for job_id, each in view.jobs.items() if each.job.state in ("open", "running")),
         holders=tuple(sorted({manifest.holder for each in view.jobs.values() for manifest in each.manifests})),

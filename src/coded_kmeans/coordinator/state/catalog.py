@@ -164,7 +164,7 @@ class Placement(msgspec.Struct, frozen=True):
         """Return this placement with the spares of `cluster` and the same `rank`, or the first of a later shape."""
         if self.shape_number != cluster.shape_number:
             return self.create_initial(cluster)
-        used_workers = {index for _, index in self.former_members}.union(*self.groups)
+        used_workers = {index for _, index in self.former_members}.union(*self.groups, cluster.shape.replaced_workers)
         spares = tuple(index for index in cluster.worker_indexes if index not in used_workers)
         return msgspec.structs.replace(self, spare_workers=spares, rank_offset=len(spares) - self.rank)
 

@@ -1,0 +1,105 @@
+"""The administrator's directory after a change, also if the command is killed at any write."""
+
+import itertools
+import shutil
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from coded_kmeans import InvalidInputError, RefusedError
+from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, load_config
+from coded_kmeans.cluster.configuration_check import check_stored_configurations
+from coded_kmeans.cluster.directory import initialize_bundles
+from coded_kmeans.cluster.enrollment import list_credentials
+from coded_kmeans.cluster.etcd import MemberConfig
+from coded_kmeans.cluster.preflight import _check_credential
+from coded_kmeans.cluster.reconfiguration.files import ClusterFiles
+from coded_kmeans.cluster.reconfiguration.roster import match_inventory
+from tests.reconfiguration.support import create_host, parse_inventory
+
+NETWORK = "10.0.0"
+CONTROL = {"coordinator": True, "etcd": True}
+HOSTS = [create_host(NETWORK, number, **(CONTROL if number < 3 else {})) for number in range(4)]
+LATER_HOSTS = [
+    HOSTS[0],
+    HOSTS[2],
+    create_host(NETWORK, 8, operator="operator-3", previous_address=f"{NETWORK}.3"),
+    create_host(NETWORK, 9, **CONTROL),
+]
+
+
+def create_directory(path, has_keys=True):
+    initialize_bundles(
+        path, parse_inventory(HOSTS), privacy_threshold=1, fault_threshold=1, holders=["a"], has_keys=has_keys
+    )
+    return path
+
+
+def update_directory(directory, has_keys=True):
+    """Run the steps of the command that precede its first wait."""
+    files, inventory = ClusterFiles(directory, directory, has_keys), parse_inventory(LATER_HOSTS)
+    cluster = load_config(files.profile.cluster, ClusterConfig)
+    if (successor := match_inventory(cluster, inventory).cluster) != cluster:
+        files.commit_configuration(cluster := files.load_authority().sign_configuration(successor.create_successor()))
+    roster = match_inventory(cluster, inventory)
+    return [[each.name for each in update(roster)] for update in (files.update_processes, files.update_members)]
+
+
+def read_settings(directory):
+    paths = directory.glob("hosts/*/*/*/config.toml")
+    return {path.relative_to(directory): path.read_text() for path in paths}
+
+
+def test_new_and_moved_hosts_get_bundles_without_keys(tmp_path):
+    directory = create_directory(tmp_path, has_keys=False)
+    addresses = [f"{NETWORK}.{number}" for number in (0, 1, 2, 8, 9)]
+    assert update_directory(directory, has_keys=False) == [addresses[3:], [*addresses[:3], addresses[4]]]
+    assert update_directory(directory, has_keys=False) == [[], []]
+    assert list(directory.glob("hosts/**/*.key")) == []
+    assert sorted(each.name for each in directory.glob("hosts/*")) == addresses
+    endpoints = tuple(f"{NETWORK}.{number}:7400" for number in (0, 9, 2))
+    bundle = directory / "hosts" / addresses[4]
+    assert load_config(bundle / "metadata/1/config.toml", MemberConfig).endpoints == endpoints
+    assert load_config(bundle / "coordinators/3/config.toml", CoordinatorConfig).etcd_endpoints == endpoints
+    assert [" ".join(each.identity) for each in list_credentials(bundle)] == [
+        "worker 4",
+        *["coordinator 3"] * 2,
+        "metadata 1",
+    ]
+
+
+def test_repetition_completes_the_directory_after_a_kill_at_any_write(tmp_path):
+    initial = create_directory(tmp_path / "initial")
+    update_directory(expected := shutil.copytree(initial, tmp_path / "expected"))
+    replace_file = Path.replace
+    for write_index in itertools.count():
+        directory, counter = shutil.copytree(initial, tmp_path / str(write_index)), itertools.count()
+
+        def replace_or_exit(path, target, counter=counter, write_index=write_index):
+            if next(counter) == write_index:
+                raise SystemExit
+            return replace_file(path, target)
+
+        try:
+            with mock.patch.object(Path, "replace", replace_or_exit):
+                update_directory(directory)
+            break
+        except SystemExit:
+            update_directory(directory)
+        assert read_settings(directory) == read_settings(expected)
+        for bundle in directory.glob("hosts/*"):
+            assert check_stored_configurations(bundle).configuration_number == 1
+            for credential in list_credentials(bundle):
+                _check_credential(credential)
+    assert write_index > 20
+
+
+def test_unsupported_change_and_second_command_are_refused(tmp_path):
+    files = ClusterFiles(create_directory(tmp_path), tmp_path, True)
+    cluster = load_config(files.profile.cluster, ClusterConfig)
+    inventory = parse_inventory([host | {"etcd": False, "coordinator": index == 0} for index, host in enumerate(HOSTS)])
+    with pytest.raises(InvalidInputError, match="between SQLite and etcd"):
+        files.check_change(cluster, match_inventory(cluster, inventory))
+    with files.lock_directory(), pytest.raises(RefusedError, match="another"), files.lock_directory():
+        pass
