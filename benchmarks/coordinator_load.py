@@ -180,11 +180,12 @@ class MockCluster:
 
     async def _upload_rows(self, holder: str, row_count: int) -> None:
         upload = upload_requests.BeginUpload(self._job_id, "rows", row_count, "0" * 32)
-        async with self.open_client(holder) as client:
+        async with self.open_client(holder) as client, client._session.watch_revocations():
             plan = await client._coordinators.call(upload, upload_requests.UploadPlan, fail_fast=False)
             for segment in plan.segments:
                 byte_count = get_staged_format(self._layout, segment.row_count).byte_count
                 name = format_staged_name(self._job_id, holder, byte_count, segment.key, self._encoding.encoding_id)
+                await client._session.confirm_workers(plan.groups[segment.group_index], 0)
                 self._add_object(plan.groups[segment.group_index], name)
                 await asyncio.sleep(SEGMENT_SECONDS)
             commit = upload_requests.CommitUpload(upload, (self._encoding,) * len(plan.segments))
@@ -223,7 +224,7 @@ async def measure_job(directory: Path, options: argparse.Namespace) -> None:
     shutil.move(directory / "workers", directory / "mocks")
     cluster = LocalCluster(directory)
     try:
-        cluster.start(detach=False)
+        await asyncio.to_thread(cluster.start, detach=False)
         async with mocks.open_client("admin") as client:
             job_id = await mocks.create_job(client)
             with print_core_counts("Idle", cluster):

@@ -89,4 +89,6 @@ def test_cluster_with_etcd_runs_on_requested_certificates_and_restarts_a_killed_
         psutil.Process(killed_pid := get_worker_pid()).kill()
         wait_until(lambda: get_worker_pid() not in (None, killed_pid))
         runner.run_command("cluster", "status", "--profile", "cluster/profiles/admin.toml", "--wait-ready", 120)
+        runner.run_command("cluster", "down", "cluster")
+        assert process.wait(30) == 0 and get_worker_pid() is None
     runner.assert_no_leftovers()

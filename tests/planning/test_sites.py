@@ -85,6 +85,16 @@ def test_window_that_no_uplink_meets_is_reported(tmp_path):
     assert prediction["sites"][0]["required_megabits_per_second"] is None and "no uplink suffices" in warning
 
 
+def test_window_that_only_stored_masks_meet_names_their_uplink(tmp_path):
+    inventory = create_inventory(10, 2)
+    site = predict_inventory(tmp_path, inventory)[0]["sites"][0]
+    hours = (site["outage_job_seconds"] + site["masked_outage_job_seconds"]) / 2 / 3600
+    inventory["sites"][3]["uplink_megabits_per_second"] = 1
+    _, [summary, miss] = predict_inventory(tmp_path, inventory, "--window-hours", hours)
+    assert "without stored masks; with them" in summary
+    assert "site 'site-3' needs an uplink of" in miss and "Mbit/s with stored masks for" in miss
+
+
 def test_options_that_would_be_ignored_are_refused(tmp_path):
     with pytest.raises(InvalidInputError, match="replaces --workers"):
         predict_inventory(tmp_path, create_inventory(10, 2), "--workers", 24)

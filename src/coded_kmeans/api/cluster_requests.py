@@ -11,6 +11,9 @@ from coded_kmeans.api.objects import Token
 class GetClusterStatus(Message, frozen=True):
     """Answered by ClusterStatus."""
 
+    is_brief: bool = False
+    """Return only the settings, the placement, the responsive workers and the revocations. Uploads poll for these."""
+
 
 class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Rates and lateness are averages over about 15 s, of the links between this site's workers and other sites'."""

@@ -1,6 +1,7 @@
 """Starts, inspects and stops the processes of a cluster directory on this machine."""
 
 import fcntl
+import os
 import resource
 import signal
 import subprocess
@@ -41,6 +42,10 @@ class MemberStartError(CodedKMeansError):
     """An etcd member did not start, or does not serve. The workers and coordinators are running."""
 
 
+class ClusterStoppedError(Exception):
+    """Another launcher has stopped the cluster that this one supervises."""
+
+
 @dataclass
 class _Children:
     """The processes that this interpreter started for one cluster directory, and must reap."""
@@ -60,6 +65,19 @@ class LocalCluster:
         if not (self.directory / "cluster.toml").is_file():
             raise InvalidInputError(f"{directory} is not a cluster directory: it has no cluster.toml")
         self._children = _children_by_directory.setdefault(self.directory, _Children())
+        self._lock_path = self.directory / "launcher.lock"
+        """`stop` changes its modification time, which needs no free disk space."""
+        self._supervised_stop_time: int | None = None
+
+    def begin_supervision(self) -> None:
+        """After the next `stop` of any launcher, this one's methods that start or stop raise ClusterStoppedError."""
+        with self._lock_cluster():
+            self._supervised_stop_time = self._lock_path.stat().st_mtime_ns
+
+    def check_supervision(self) -> None:
+        """Raise ClusterStoppedError if `stop` has followed `begin_supervision`."""
+        with self._lock_cluster():
+            pass
 
     def start(self, detach: bool = True, should_compare_contents: bool = True) -> None:
         """Start every process that is not running, and wait until all listen, except paused ones.
@@ -113,6 +131,7 @@ class LocalCluster:
     def stop(self) -> None:
         """Terminate every process, kill those that remain after a timeout, and wait until all have exited."""
         with self._lock_cluster():
+            os.utime(self._lock_path)
             processes = self._load_processes("coordinators") + self._load_processes("workers")
             handles = _stop_processes(processes, signal.SIGTERM)
             # etcd is crash-safe, and on SIGTERM the leader would wait for a successor that is also stopping.
@@ -144,8 +163,10 @@ class LocalCluster:
 
     @contextmanager
     def _lock_cluster(self) -> Iterator[None]:
-        with (self.directory / "launcher.lock").open("a") as lock_file:
+        with self._lock_path.open("a") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
+            if self._supervised_stop_time not in (None, self._lock_path.stat().st_mtime_ns):
+                raise ClusterStoppedError
             yield
 
     def _reap_children(self) -> None:

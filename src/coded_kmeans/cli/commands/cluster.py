@@ -135,7 +135,7 @@ def start_cluster(
 ) -> None:
     """Start every local process that is not running. Without --detach, run until interrupted."""
     from coded_kmeans.cli.output.progress import show_progress
-    from coded_kmeans.cluster.launcher import LocalCluster, MemberStartError
+    from coded_kmeans.cluster.launcher import ClusterStoppedError, LocalCluster, MemberStartError
     from coded_kmeans.cluster.readiness import wait_until_ready
 
     if restart and detach:
@@ -156,8 +156,10 @@ def start_cluster(
         if not was_running:
             cluster.stop()
         raise
-    with suppress(KeyboardInterrupt):
+    with suppress(KeyboardInterrupt, ClusterStoppedError):
         try:
+            if restart:
+                cluster.begin_supervision()
             state = "listening" if is_bundle else "ready"
             print(f"Cluster {format_value(directory)} is {state}" + ("" if detach else "; Ctrl-C stops it"), flush=True)
             if restart:
@@ -260,6 +262,7 @@ def _supervise_processes(cluster: "LocalCluster") -> None:
     for round_number in itertools.count(1):
         time.sleep(RESTART_DELAY_SECONDS)
         processes = cluster.get_processes()
+        cluster.check_supervision()
         should_compare_contents = round_number % ROUNDS_PER_CONTENT_COMPARISON == 0
         try:
             if stopped := [

@@ -12,8 +12,11 @@ import typer
 from coded_kmeans.cli import options
 from coded_kmeans.cli.option_groups import (
     DefaultClusterOptions,
+    GroupOptions,
     JobOptions,
+    PrivacyThreshold,
     ShapeOptions,
+    WorkerCount,
     expand_option_groups,
 )
 from coded_kmeans.cli.output.formatting import format_value, print_json, print_table
@@ -32,6 +35,19 @@ _UNITS = {
 }
 
 app = typer.Typer()
+
+
+@dataclasses.dataclass(kw_only=True)
+class PlannedClusterOptions(GroupOptions):
+    worker_count: WorkerCount = DefaultClusterOptions.worker_count
+    privacy_threshold: PrivacyThreshold = DefaultClusterOptions.privacy_threshold
+    fault_threshold: Annotated[
+        int | None,
+        typer.Option(
+            help=f"S: up to S workers per group may be down. Default: {DefaultClusterOptions.fault_threshold}, "
+            "or with --inventory the largest site plus 5%."
+        ),
+    ] = None
 
 
 @dataclasses.dataclass(kw_only=True)
@@ -86,7 +102,7 @@ def plan_job(
     context: typer.Context,
     shape: ShapeOptions,
     job_options: JobOptions,
-    cluster_options: DefaultClusterOptions,
+    cluster_options: PlannedClusterOptions,
     machine_options: MachineOptions,
     paused_count: Annotated[
         int | None, typer.Option("--paused-workers", min=0, help="How many are paused, in rotation. Default: 5%.")
@@ -124,17 +140,16 @@ def plan_job(
     if math.isnan(window_hours):
         raise InvalidInputError("--window-hours must be a number, got nan")
     privacy_threshold, group_size = cluster_options.privacy_threshold, cluster_options.group_size
+    fault_threshold = cluster_options.fault_threshold
     if inventory_file is None:
         if _is_passed(context, "window_hours"):
             raise InvalidInputError("--window-hours needs --inventory")
-        group, group_count = choose_groups(
-            cluster_options.worker_count, privacy_threshold, cluster_options.fault_threshold, group_size
-        )
+        fault_threshold = DefaultClusterOptions.fault_threshold if fault_threshold is None else fault_threshold
+        group, group_count = choose_groups(cluster_options.worker_count, privacy_threshold, fault_threshold, group_size)
         loads, warnings = [], []
     elif _is_passed(context, "worker_count") or operator_count:
         raise InvalidInputError("--inventory replaces --workers and --operators")
     else:
-        fault_threshold = cluster_options.fault_threshold if _is_passed(context, "fault_threshold") else None
         assignment = assign_workers(
             load_config(inventory_file, Inventory), privacy_threshold, fault_threshold, group_size
         )
@@ -212,19 +227,27 @@ def _format_outage(seconds: float | None) -> str | float:
 
 
 def _describe_window_misses(sites: Sequence["SitePrediction"], window_hours: float) -> list[str]:
-    misses, goal = [], f"a window of {window_hours:g} hours with paused workers"
-    if sites[0].required_megabits_per_second is None:
-        return [f"no uplink suffices for {goal}; use more or faster workers, or stored masks"]
-    if sites[0].outage_required_megabits_per_second is not None:
+    """Compare each uplink with those that the window needs without and with stored masks."""
+    goal = f"a window of {window_hours:g} hours with paused workers"
+    if can_lose_site := any(site.outage_job_seconds for site in sites):
         goal += " and a site down"
-    elif any(site.outage_job_seconds for site in sites):
-        misses.append(f"no uplink suffices for {goal} and a site down; use more or faster workers, or stored masks")
-    for site in sites:
-        required_rate = site.outage_required_megabits_per_second or site.required_megabits_per_second or 0.0
-        if (site.uplink_megabits_per_second or math.inf) < required_rate:
+    rates = [
+        site.outage_required_megabits_per_second if can_lose_site else site.required_megabits_per_second
+        for site in sites
+    ]
+    if rates[0] is None and sites[0].masked_required_megabits_per_second is None:
+        return [f"no uplink suffices for {goal}, even with stored masks; use more or faster workers"]
+    misses = []
+    if rates[0] is None:
+        largest_rate = format_value(max(site.masked_required_megabits_per_second or 0 for site in sites))
+        misses.append(f"no uplink suffices for {goal} without stored masks; with them, {largest_rate} Mbit/s do")
+    for site, rate in zip(sites, rates, strict=True):
+        masked_rate = site.masked_required_megabits_per_second
+        if (site.uplink_megabits_per_second or math.inf) < (rate or masked_rate or 0):
+            masked_text = f"{format_value(masked_rate)} Mbit/s with stored masks"
+            text = f"{format_value(rate)} Mbit/s, or {masked_text}," if rate else masked_text
             misses.append(
-                f"site {site.name!r} needs an uplink of {format_value(required_rate)} Mbit/s for {goal}, "
-                f"or {format_value(site.masked_required_megabits_per_second)} with stored masks, "
+                f"site {site.name!r} needs an uplink of {text} for {goal}, "
                 f"and has {format_value(site.uplink_megabits_per_second)}"
             )
     return misses

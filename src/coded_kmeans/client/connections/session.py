@@ -110,13 +110,13 @@ class Session:
             )
         return self._workers[worker_index]
 
-    async def get_cluster_status(self, *, fail_fast: bool = True) -> ClusterStatus:
+    async def get_cluster_status(self, *, fail_fast: bool = True, is_brief: bool = False) -> ClusterStatus:
         """Apply the revocations in the status. Ask again after a new one, which may be that of the coordinator.
 
         Whichever of the client and the coordinator has the earlier configuration first adopts the other's.
         """
         while True:
-            status = await self.coordinator_pool.call(GetClusterStatus(), ClusterStatus, fail_fast=fail_fast)
+            status = await self.coordinator_pool.call(GetClusterStatus(is_brief), ClusterStatus, fail_fast=fail_fast)
             if self._apply_status(status):
                 continue
             await self.follow_configuration(status.configuration_number)
@@ -132,15 +132,15 @@ class Session:
             self.reported_groups = status.groups
         return self._revocations.add_ids(status.revocation_ids)
 
-    async def confirm_cluster(self, *, fail_fast: bool = True) -> ClusterStatus:
+    async def confirm_cluster(self, *, fail_fast: bool = True, is_brief: bool = False) -> ClusterStatus:
         """As `get_cluster_status`, but raise InvalidInputError if the cluster file describes another cluster."""
-        status = await self.get_cluster_status(fail_fast=fail_fast)
+        status = await self.get_cluster_status(fail_fast=fail_fast, is_brief=is_brief)
         self._check_settings(status)
         return status
 
     async def confirm_workers(self, worker_indexes: Sequence[int], shape_number: int) -> list[Peer]:
         """Return the recipients of one encoding under that shape. Those revoked before this call refuse to connect."""
-        await self.confirm_cluster(fail_fast=False)
+        await self.confirm_cluster(fail_fast=False, is_brief=True)
         if shape_number != self.cluster.shape_number:  # Its T may be below an operator's members in a group (leak).
             raise ShapeReplacedError(
                 f"the shares are for shape {shape_number}, which shape {self.cluster.shape_number} replaced"
@@ -157,7 +157,7 @@ class Session:
             while True:
                 status = None
                 with contextlib.suppress(CodedKMeansError):
-                    status, _ = await (await coordinator.connect()).call(GetClusterStatus(), ClusterStatus)
+                    status, _ = await (await coordinator.connect()).call(GetClusterStatus(is_brief=True), ClusterStatus)
                     self._apply_status(status)
                 first_statuses.setdefault(coordinator, status)
                 scope.notify_waiters()

@@ -2,6 +2,8 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from coded_kmeans.api.cluster_requests import ClusterStatus
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
@@ -11,23 +13,40 @@ from coded_kmeans.coordinator.status.sites import describe_sites
 from coded_kmeans.net.interface import Identity
 
 
-def _get_required_peer_mask(context: Context, members: tuple[int, ...]) -> int:
+def _get_required_peer_mask(context: Context, members: tuple[int, ...], expiry_times: dict[str, float]) -> int:
     """A worker with an expired certificate keeps its links, but gets no new one. Omit it unless a quorum needs it."""
-    expiry_times, now = context.view.peer_certificates.get_expiry_times(), context.clock.get_local_time()
+    now = context.clock.get_local_time()
     valid_members = [index for index in members if expiry_times.get(f"worker {index}", now) >= now]
     valid = context.registry.get_responsive_mask(valid_members)
     return valid if valid.bit_count() >= context.cluster.group.quorum else context.registry.get_responsive_mask(members)
+
+
+def get_brief_status(context: Context) -> ClusterStatus:
+    cluster, placement = context.cluster, context.view.placement
+    return ClusterStatus(
+        groups=placement.groups,
+        spare_workers=placement.spare_workers,
+        responsive_workers=tuple(context.registry.get_responsive_workers(cluster.worker_indexes)),
+        ready_workers=(),
+        cluster_id=cluster.cluster_id,
+        privacy_threshold=cluster.privacy_threshold,
+        fault_threshold=cluster.fault_threshold,
+        group_size=cluster.group_size,
+        group_count=cluster.group_count,
+        revocation_ids=tuple(context.view.revocation_ids),
+        configuration_number=cluster.configuration_number,
+    )
 
 
 async def get_cluster_status(context: Context, peer: Identity, recovery: Recovery) -> ClusterStatus:
     _, _, skew_records = await asyncio.gather(
         context.view.refresh(), context.suspects.refresh(), context.catalog.read_range(SKEW_PREFIX, float)
     )
-    cluster, placement, registry = context.cluster, context.view.placement, context.registry
-    all_responsive = registry.get_responsive_workers(cluster.worker_indexes)
+    status, placement, registry = get_brief_status(context), context.view.placement, context.registry
+    all_responsive, expiry_times = status.responsive_workers, context.view.peer_certificates.get_expiry_times()
     ready = list(set(all_responsive).difference(*placement.groups))  # Spares and replaced workers have no peers.
     for members in placement.groups:
-        required = _get_required_peer_mask(context, members)
+        required = _get_required_peer_mask(context, members, expiry_times)
         for index in registry.get_responsive_workers(members):
             if not required & ~get_reachable_peers(registry.links[index].heartbeat) & ~(1 << index):
                 ready.append(index)
@@ -35,19 +54,11 @@ async def get_cluster_status(context: Context, peer: Identity, recovery: Recover
         ready.clear()
     published_skews = {name: skew for name, (skew, _) in skew_records.items()}
     group_links = inspect_links(context)
-    return ClusterStatus(
-        groups=placement.groups,
-        spare_workers=placement.spare_workers,
-        responsive_workers=tuple(all_responsive),
+    return replace(
+        status,
         ready_workers=tuple(sorted(ready)),
         quorum_margins=tuple(each.quorum_margin for each in group_links),
-        certificate_expiry_times=context.view.peer_certificates.get_expiry_times() if peer.role == "admin" else {},
-        cluster_id=cluster.cluster_id,
-        privacy_threshold=cluster.privacy_threshold,
-        fault_threshold=cluster.fault_threshold,
-        group_size=cluster.group_size,
-        group_count=cluster.group_count,
-        revocation_ids=tuple(context.view.revocation_ids),
+        certificate_expiry_times=expiry_times if peer.role == "admin" else {},
         suspect_workers=tuple(sorted(context.suspects.suspect_workers)),
         excluded_workers=tuple(sorted(context.suspects.excluded_workers)),
         clock_skew_seconds=published_skews | context.clock.measure_skews(),
@@ -56,5 +67,4 @@ async def get_cluster_status(context: Context, peer: Identity, recovery: Recover
             index: error for index in all_responsive if (error := registry.links[index].heartbeat.write_error)
         },
         sites=describe_sites(context, group_links) if peer.role == "admin" else (),
-        configuration_number=cluster.configuration_number,
     )

@@ -25,7 +25,7 @@ from coded_kmeans.api.upload_requests import (
 )
 from coded_kmeans.coordinator.audit.log import AuditLog
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.handlers.cluster_status import get_cluster_status
+from coded_kmeans.coordinator.handlers.cluster_status import get_brief_status, get_cluster_status
 from coded_kmeans.coordinator.handlers.creation import create_job
 from coded_kmeans.coordinator.handlers.job_queries import JobQueries
 from coded_kmeans.coordinator.handlers.replacement import FENCE_REMEDY, readmit_worker, replace_worker
@@ -161,6 +161,9 @@ class RequestHandler:
         if response := await self._jobs.answer_query(peer, request):
             return response
         match peer.role, request:
+            case "holder" | "admin", GetClusterStatus(is_brief=True):
+                await context.view.refresh()
+                return get_brief_status(context)
             case "holder" | "admin", GetClusterStatus():
                 return await get_cluster_status(context, peer, self._recovery)
             case "holder" | "admin", (GetConfiguration() | StoreConfiguration()) as configuration_request:
