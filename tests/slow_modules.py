@@ -23,6 +23,7 @@ FAST_MODULES_OF_SLOW_DIRECTORIES = {
     "simulation": ("concealed_rollbacks", "invariants", "leases", "regressions", "unconfirmed_reads"),
     "sites": (),
     "starts": ("memory", "reference"),
+    "transfers": ("program",),
     "unattended": ("creation", "input_checks"),
     "upgrade": ("missing_fields",),
 }

@@ -184,7 +184,7 @@ class StorageMonitor:
     def _check_job_change(self, old, new):
         if old is not None:
             self._check(new.committed_iteration - old.committed_iteration in (0, 1), f"{old} became {new}")
-            self._check(old.state != "succeeded", f"{old} became {new}")
+            self._check(old.state != "succeeded" or old == new, f"{old} became {new}")
             self._check(new.is_closed >= old.is_closed, f"{old} became {new}")
             if (old.state, new.state) in (("open", "running"), ("open", "failed")):
                 self._check(not self._list_validating(new.job_id), f"{new} was sealed during a validation")

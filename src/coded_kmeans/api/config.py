@@ -96,6 +96,11 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
             number=0, privacy_threshold=self.privacy_threshold, fault_threshold=self.fault_threshold, groups=groups
         )
 
+    @property
+    def is_shape_replaced(self) -> bool:
+        """Whether `select_shape` has returned this cluster for a shape before the one in effect."""
+        return bool(self.shapes) and self.shape_number < self.shapes[-1].number
+
     def _find_shape(self, configuration_number: int) -> Shape:
         if self.target_shape and self.target_shape.number == configuration_number:
             return self.target_shape

@@ -13,6 +13,8 @@ Token: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 """128 bits in hexadecimal."""
 EncodingId: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32,44}\Z")]
 """Random for initial centers. That of a segment is the holder's commitment to its shares."""
+TransferId: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9]{1,9}-[0-9]{1,9}\Z")]
+"""The number of a shape, and a version."""
 ObjectKind: TypeAlias = Literal[
     "upload",
     "rows",
@@ -35,6 +37,7 @@ ObjectKind: TypeAlias = Literal[
     "revocation",
     "readmission",
     "staging",
+    "transfer",
 ]
 VALIDATED_SHARE_KINDS: tuple[ObjectKind, ...] = (
     "rows",

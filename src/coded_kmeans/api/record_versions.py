@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from coded_kmeans.api.migrations import decode_commit
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import Commit, JobRecord, Manifest, Seal, compute_digest, decode_record
+from coded_kmeans.api.result_transfers import ResultTransfer
 
 _RUN_STATE_DEFAULTS: dict[str, object] = {
     "state": "running",
@@ -57,7 +58,7 @@ def extends_job(later: JobRecord, earlier: JobRecord) -> bool:
     )
 
 
-def compute_record_digest(record: JobRecord | Seal | Commit) -> str:
+def compute_record_digest(record: JobRecord | Seal | Commit | ResultTransfer) -> str:
     match record:
         case JobRecord():
             # Uploads, the seal and commits have their own records, and do not increase `state_version`.
@@ -68,6 +69,8 @@ def compute_record_digest(record: JobRecord | Seal | Commit) -> str:
             return compute_digest((create_seal(job, ()).job, [(each.sequence, each.digest) for each in manifests]))
         case Commit():  # The `label_groups` of release 0.1.0 follow from the seal.
             return compute_digest(replace(record, label_groups=()) if record.release_kind == "centers" else record)
+        case ResultTransfer():
+            return compute_digest(record)
 
 
 def compute_copy_digest(name: str, data: bytes | memoryview) -> str:
@@ -79,6 +82,8 @@ def compute_copy_digest(name: str, data: bytes | memoryview) -> str:
         return compute_record_digest(decode_record(data, JobRecord))
     if kind == "commit":
         return compute_record_digest(decode_record(data, Seal) if suffix == "0" else decode_commit(data, None))
+    if kind == "transfer":
+        return compute_record_digest(decode_record(data, ResultTransfer))
     if fields := _IDENTIFYING_FIELDS.get(kind):
         return compute_digest(list(map(decode_record(data, dict[str, object]).get, fields)))
     return ""

@@ -16,7 +16,7 @@ from coded_kmeans.api.objects import compute_token, format_object_name, list_suf
 from coded_kmeans.api.requests import DEFAULT_WINDOW_SECONDS, Segment, StartKind
 from coded_kmeans.api.upload_requests import BeginUpload
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
-from coded_kmeans.lloyd.layout import ReleaseKind, ShareLayout
+from coded_kmeans.lloyd.layout import ReleaseKind, ShareKind, ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
 
 RECORD_FORMAT_VERSION = 5
@@ -28,7 +28,8 @@ MAXIMUM_BATCH_COUNT = 50_000
 CLUSTER_SCOPE = "cluster"
 """Takes the job id's position in the names of the records that outlast every job."""
 _RECORD_NAME_PATTERN = re.compile(
-    r"[0-9a-f]{16}/(commit-\d+|job-\d+|manifest-[0-9a-f]{32}|staging-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{32})"
+    r"[0-9a-f]{16}/(commit-\d+|job-\d+|manifest-[0-9a-f]{32}|staging-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{32}"
+    r"|transfer-\d+-\d+)"
     r"|cluster/(generation-\d+|ballot-\d+|placement--?\d+|tombstone-[0-9a-f]{16}|revocation-[0-9a-f]{32}"
     r"|readmission-\d+-[0-9a-f]{16})"
 )
@@ -264,9 +265,13 @@ class Commit(msgspec.Struct, frozen=True):
     fallback: str | None = None
     """The home group's object with the job's fallback centers, for a warm start. It is never served."""
 
+    def get_home_objects(self) -> dict[ShareKind, str | None]:
+        """Return the objects that only the home group has. Each kind is also the name of its field."""
+        return {"counts": self.counts, "fallback": self.fallback}
+
     @property
     def object_names(self) -> list[str]:
-        return list(filter(None, (*self.centers, *self.releases, self.counts, self.fallback, *self.labels)))
+        return list(filter(None, (*self.centers, *self.releases, *self.get_home_objects().values(), *self.labels)))
 
     def find_flags(self, group_index: int) -> str | None:
         """Return the group's object that has the flags of `centers`, or None if no center is flagged."""
@@ -324,8 +329,12 @@ def list_group_segments(manifests: Iterable[Manifest], group_index: int) -> list
 
 
 def list_batches(job: JobRecord, manifests: tuple[Manifest, ...], cluster: ClusterConfig) -> list[Batch]:
+    return list_layout_batches(job, manifests, job.get_layout(cluster))
+
+
+def list_layout_batches(job: JobRecord, manifests: tuple[Manifest, ...], layout: ShareLayout) -> list[Batch]:
+    """Return the job's batches with their blocks in `layout`, which may be that of a later shape."""
     batches: list[Batch] = []
-    layout = job.get_layout(cluster)
     for group_index, sizes in enumerate(job.batch_sizes):
         remaining = iter(list_group_segments(manifests, group_index))
         for size in sizes:

@@ -194,6 +194,10 @@ class ResultLocation(Message, frozen=True):
     release_kind: ReleaseKind = "release"
     """The kind of the object with which the workers answer ReadCenters."""
     job: JobSummary | None = None
+    shape_number: int = 0
+    """That of `groups`."""
+    transfer_id: str | None = None
+    """Of the `ResultTransfer` that names the objects, if the job had another shape."""
 
 
 # Requests to a coordinator, from an administrator.

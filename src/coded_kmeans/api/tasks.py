@@ -293,6 +293,8 @@ class ResultTransferTask(Message, frozen=True, tag="result-transfer"):
     receiving_group: GroupParameters
     receivers: tuple[int, ...]
     """The position in the plan of each point of `receiving_group`. A member of both groups has one position."""
+    sending_group_index: int = 0
+    """The plan's own `group_index` is that of the lease under which the task runs."""
 
     @property
     def inputs(self) -> tuple[str, ...]:

@@ -5,7 +5,7 @@ from typing import Annotated, Literal, TypeAlias
 import msgspec
 
 from coded_kmeans.api.messages import Message
-from coded_kmeans.api.objects import EncodingId, JobId, Token
+from coded_kmeans.api.objects import EncodingId, JobId, Token, TransferId
 from coded_kmeans.api.reconfiguration_requests import GetConfiguration, StoreConfiguration
 
 
@@ -28,6 +28,8 @@ class ReadCenters(Message, frozen=True):
 
     job_id: JobId
     iteration: int
+    transfer_id: TransferId | None = None
+    """As `ResultLocation.transfer_id`. All workers thus answer from one sharing, whichever shape they are in."""
 
 
 class ReadLabels(Message, frozen=True):
@@ -36,6 +38,7 @@ class ReadLabels(Message, frozen=True):
     job_id: JobId
     iteration: int
     segment_names: Annotated[tuple[str, ...], msgspec.Meta(min_length=1, max_length=256)]
+    transfer_id: TransferId | None = None
 
 
 class ConfirmRevocations(Message, frozen=True):

@@ -14,6 +14,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.requests import RequestHandler
 from coded_kmeans.coordinator.maintenance.jobs import JobMaintenance
 from coded_kmeans.coordinator.reconfiguration.publication import publish_configuration
+from coded_kmeans.coordinator.reconfiguration.transfer_driver import ResultTransferDriver
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.scheduling.mover import BatchMover
@@ -24,6 +25,7 @@ from coded_kmeans.coordinator.state.cluster.clock import ClusterClock
 from coded_kmeans.coordinator.state.cluster.leases import RENEWAL_SECONDS, LeaseKeeper
 from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
 from coded_kmeans.coordinator.state.cluster.suspects import SuspectTable
+from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX
 from coded_kmeans.coordinator.state.view import POLL_SECONDS, MetadataView
 from coded_kmeans.coordinator.status.forecaster import Forecaster
 from coded_kmeans.coordinator.waiting import ChangeSignal, repeat_forever
@@ -138,6 +140,8 @@ class Coordinator:
             async with asyncio.TaskGroup() as tasks:
                 if context.cluster.group_count > 1:
                     tasks.create_task(BatchMover(context, int(name), fence).run())
+                if context.cluster.target_shape and int(name) == HOME_GROUP_INDEX:
+                    tasks.create_task(ResultTransferDriver(context, fence).run())
                 await GroupDriver(context, int(name), fence).run()
         else:
             await repeat_forever(commit_iteration, context.view.changed, PERIOD_SECONDS)

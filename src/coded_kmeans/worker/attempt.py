@@ -26,6 +26,7 @@ from coded_kmeans.api.tasks import (
     AssignTask,
     PrepareTask,
     RepairTask,
+    ResultTransferTask,
     Task,
     TransferTask,
     UpdateTask,
@@ -259,15 +260,18 @@ class WorkerAttempt:
             raise ProtocolError("a staged share differs from the one that its holder committed to", position)
         return share
 
-    async def _store_output(self, name: str, output: Output) -> None:
-        """Write the shares, and read them back: a corruption after their check must not count towards a quorum."""
+    async def _store_output(self, name: str, output: Output, group: GroupParameters | None = None) -> None:
+        """Write the shares, and read them back: a corruption after their check must not count towards a quorum.
+
+        `group` is that of the shares, if it is not the session's.
+        """
 
         def is_intact(data: Payload) -> bool:
             return compute_checksum(data) == output.checksum
 
         data, has_trailer = (
             output.shares.tobytes(),
-            self.session.group.has_linear_checksums and is_validated_share_name(name),
+            (group or self.session.group).has_linear_checksums and is_validated_share_name(name),
         )
         field = BINARY_FIELD if output.shares.dtype == BINARY_FIELD.dtype else PRIME_FIELD
         trailer = create_trailer(name, field, data) if has_trailer else b""
@@ -310,11 +314,12 @@ class WorkerAttempt:
             self._masks = masks
         outputs = await run_program(program, session, plan.late_positions)
         session.enter_stage("store")
+        output_group = plan.task.receiving_group if isinstance(plan.task, ResultTransferTask) else None
         try:
             for name, output in outputs.items():
                 if isinstance(plan.task, RepairTask) and plan.task.has_checksums:
                     output = self._verify_repaired_share(name, output, program.outputs[name].field)
-                await self._store_output(name, output)
+                await self._store_output(name, output, output_group)
                 self._record_local_progress()
         except OSError as error:
             self._notify(Failed(self.plan.attempt_id, f"{STORE_FAILURE_MESSAGE}: {error.strerror}"))

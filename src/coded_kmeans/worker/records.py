@@ -12,6 +12,7 @@ from collections.abc import Callable, Collection, Iterable
 
 import msgspec
 
+from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.control import DeleteObjects, DeleteRecords, RecordDigests, StoreRecord
 from coded_kmeans.api.migrations import decode_commit
 from coded_kmeans.api.objects import list_suffixes, parse_object_name
@@ -26,6 +27,7 @@ from coded_kmeans.api.records import (
     format_job_name,
     is_record_name,
 )
+from coded_kmeans.api.result_transfers import ResultTransfer, find_latest_id, format_transfer_name
 from coded_kmeans.errors import CodedKMeansError, RefusedError
 from coded_kmeans.net.interface import Buffer
 from coded_kmeans.storage.objects import RESOURCE_ERRNOS
@@ -53,7 +55,10 @@ class _GenerationHeader(msgspec.Struct, frozen=True):
 
 
 class RecordStore:
-    def __init__(self, store: ShareStore, on_change: Callable[[RecordDigests], None]) -> None:
+    def __init__(
+        self, store: ShareStore, on_change: Callable[[RecordDigests], None], get_cluster: Callable[[], ClusterConfig]
+    ) -> None:
+        self._get_cluster = get_cluster
         self._store, self._on_change, self.audit = store, on_change, AuditStore(store)
         self.digests: dict[str, dict[str, str]] = {}
         """By job id or CLUSTER_SCOPE, and by name."""
@@ -194,13 +199,25 @@ class RecordStore:
             await self._store.delete(names)
 
     async def delete_objects(self, message: DeleteObjects) -> None:
-        """Keep the results that the worker's own commit records name, except for a tombstone or a repair."""
+        """Keep the results that the worker's own records name, except for a tombstone or a repair."""
         if message.generation_number is not None:
             self._check_generation(message.generation_number)
         job_ids = {job_id for job_id, kind, _ in map(parse_object_name, message.names) if kind in RESULT_KINDS}
         kept_names: set[str] = set()
         for job_id in () if message.is_for_repair else sorted(job_ids.difference(message.deleted_job_ids)):
-            for iteration in map(int, list_suffixes(self.digests.get(job_id, ()), job_id, "commit")):
-                if iteration and (data := await self._store.read(format_commit_name(job_id, iteration))):
-                    kept_names.update(decode_commit(data, None).object_names)
+            kept_names.update(await self._list_retained_results(job_id))
         await self._store.delete([name for name in message.names if name not in kept_names])
+
+    async def _list_retained_results(self, job_id: str) -> list[str]:
+        """Return the job's results in the shape in effect. A retiring worker has no record of that shape."""
+        cluster, record_names, names = self._get_cluster(), list(self.digests.get(job_id, ())), list[str]()
+        if transfer_id := find_latest_id(list_suffixes(record_names, job_id, "transfer"), cluster.shape_number):
+            data = await self._store.read(format_transfer_name(job_id, transfer_id))
+            return list(decode_record(data, ResultTransfer).list_objects(job_id)) if data else []
+        seal_data = await self._store.read(format_commit_name(job_id, 0)) if cluster.shape_number else None
+        if seal_data and decode_record(seal_data, Seal).job.configuration_number < cluster.shape_number:
+            return []
+        for iteration in map(int, list_suffixes(record_names, job_id, "commit")):
+            if iteration and (data := await self._store.read(format_commit_name(job_id, iteration))):
+                names += decode_commit(data, None).object_names
+        return names

@@ -27,8 +27,9 @@ from coded_kmeans.api.records import (
     decode_record,
     format_commit_name,
     format_revocation_name,
-    list_batches,
+    list_layout_batches,
 )
+from coded_kmeans.api.result_transfers import ResultTransfer, format_transfer_name
 from coded_kmeans.api.worker_requests import (
     ConfirmRevocations,
     GetMetrics,
@@ -44,6 +45,7 @@ from coded_kmeans.errors import CodedKMeansError, InvalidInputError, PermissionD
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
 from coded_kmeans.lloyd.commitment import has_commitment
+from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.net.interface import Buffer, Identity
 from coded_kmeans.worker.engine_messages import ProcessUsage
 from coded_kmeans.worker.shares import ShareStore
@@ -82,12 +84,12 @@ class RequestHandler:
             case ("holder", StoreShare(kind="upload") as share) | ("admin", StoreShare(kind="centers") as share):
                 await self._store_share(peer, share, payload)
                 return Done(), b""
-            case "holder", ReadCenters(job_id, iteration):
-                payload = await self._read_centers(peer.name, job_id, iteration)
+            case "holder", ReadCenters(job_id, iteration) as read:
+                payload = await self._read_centers(peer.name, read)
                 self._log_first_read(peer.name, "centers", job_id, iteration)
                 return Done(), payload
-            case "holder", ReadLabels(job_id, iteration, segment_names):
-                payload = await self._read_labels(peer.name, job_id, iteration, segment_names)
+            case "holder", ReadLabels(job_id, iteration) as read:
+                payload = await self._read_labels(peer.name, read)
                 self._log_first_read(peer.name, "labels", job_id, iteration)
                 return Done(), payload
             case "admin", ConfirmRevocations(revocation_ids):
@@ -146,11 +148,20 @@ class RequestHandler:
             raise UnavailableError(f"the worker does not hold {name}")
         return data
 
-    async def _read_commit(self, holder: str, job_id: str, iteration: int) -> tuple[Commit, Seal]:
+    async def _read_commit(self, holder: str, request: ReadCenters | ReadLabels) -> tuple[Commit, Seal, ShareLayout]:
+        """Return the commit with the objects of the requested transfer, and their layout."""
+        job_id, iteration = request.job_id, request.iteration
         if iteration < 1 or format_commit_name(job_id, iteration) not in self._store.names:
             raise UnavailableError(f"the worker knows of no committed iteration {iteration} of job {job_id}")
         seal = await self._read_seal(holder, job_id)
-        return decode_commit(await self._read_object(format_commit_name(job_id, iteration)), seal.job), seal
+        commit = decode_commit(await self._read_object(format_commit_name(job_id, iteration)), seal.job)
+        if request.transfer_id is None:
+            return commit, seal, seal.job.get_layout(self._cluster)
+        name = format_transfer_name(job_id, request.transfer_id)
+        transfer = decode_record(await self._read_object(name), ResultTransfer)
+        if iteration > len(transfer.iterations):
+            raise UnavailableError(f"{name} has only {len(transfer.iterations)} iterations")
+        return transfer.rename_objects(job_id, commit), seal, transfer.get_layout(self._cluster, seal.job)
 
     async def _read_result(self, name: str, job_id: str, kind: ObjectKind) -> memoryview:
         """A wrong commit record must not release rows, totals or the results of another job."""
@@ -164,15 +175,17 @@ class RequestHandler:
             raise PermissionDeniedError(f"holder {holder!r} has no upload in job {job_id}")
         return seal
 
-    async def _read_centers(self, holder: str, job_id: str, iteration: int) -> Buffer:
-        commit, _ = await self._read_commit(holder, job_id, iteration)
+    async def _read_centers(self, holder: str, request: ReadCenters) -> Buffer:
+        job_id, iteration = request.job_id, request.iteration
+        commit, _, _ = await self._read_commit(holder, request)
         for name in commit.releases:
             if name in self._store.names:
                 return await self._read_result(name, job_id, commit.release_kind)
         raise UnavailableError(f"the worker does not hold the centers of iteration {iteration} of job {job_id}")
 
-    async def _read_labels(self, holder: str, job_id: str, iteration: int, segment_names: tuple[str, ...]) -> Buffer:
-        commit, seal = await self._read_commit(holder, job_id, iteration)
+    async def _read_labels(self, holder: str, request: ReadLabels) -> Buffer:
+        job_id, segment_names = request.job_id, request.segment_names
+        commit, seal, layout = await self._read_commit(holder, request)
         manifests = [manifest for manifest in seal.manifests if manifest.holder == holder]
         requested = set(segment_names)
         if not requested <= {segment.object_name for manifest in manifests for segment in manifest.segments}:
@@ -180,11 +193,11 @@ class RequestHandler:
         if len(requested) < len(segment_names):
             raise InvalidInputError("segment_names contains a duplicate")
         labels: dict[str, Array] = {}
-        for batch in list_batches(seal.job, seal.manifests, self._cluster):
+        for batch in list_layout_batches(seal.job, seal.manifests, layout):
             names = batch.object_names
             if not requested.isdisjoint(names):
                 data = np.frombuffer(await self._read_result(commit.labels[batch.index], job_id, "labels"), np.uint8)
-                bits = data.reshape(seal.job.get_layout(self._cluster).get_format("labels", batch.block_count).shape)
+                bits = data.reshape(layout.get_format("labels", batch.block_count).shape)
                 labels |= dict(zip(names, np.split(bits, np.cumsum(batch.block_counts[:-1]), axis=1), strict=True))
         return np.concatenate([labels[name] for name in segment_names], axis=1).tobytes()
 

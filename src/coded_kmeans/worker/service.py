@@ -41,6 +41,7 @@ from coded_kmeans.api.messages import Message
 from coded_kmeans.api.objects import is_mask_name
 from coded_kmeans.api.reconfiguration_requests import GetConfiguration, StoreConfiguration
 from coded_kmeans.api.records import is_record_name, list_revocation_ids
+from coded_kmeans.api.tasks import ResultTransferTask
 from coded_kmeans.api.worker_requests import StageMetrics, WorkerRequest
 from coded_kmeans.errors import CodedKMeansError, RefusedError, UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
@@ -115,7 +116,7 @@ class Worker:
         self._store = ShareStore(
             objects, self._broadcast_change, cluster.create_mask_budget(index), cluster.group.has_linear_checksums
         )
-        self._records = RecordStore(self._store, self._broadcast_message)
+        self._records = RecordStore(self._store, self._broadcast_message, lambda: self._cluster)
         network.peer_certificates.add_revocations(list_revocation_ids(self._store.names))
         self._link_errors: dict[int, str] = {}
         self._plans: dict[bytes, Plan] = {}
@@ -188,6 +189,7 @@ class Worker:
         self._cluster, routes = cluster, dict(self._network.routes)
         self._engine.adopt_configuration(cluster, routes)
         self._handler.adopt_configuration(cluster)
+        self._store.has_linear_checksums = cluster.group.has_linear_checksums
         self._link_monitor.update_sites(list_worker_sites(cluster), self._index)
         for supervisor in self._supervisors:
             supervisor.adopt_configuration(AdoptConfiguration(cluster, routes))
@@ -377,6 +379,9 @@ class Worker:
         is_known = plan.attempt_id in self._plans or self._router.is_known(plan.attempt_id)
         if is_known or not link.has_incarnation(plan.incarnations[plan.workers.index(self._index)]):
             return
+        if isinstance(plan.task, ResultTransferTask) and not _has_signed_receivers(self._cluster, plan, plan.task):
+            link.send(Failed(plan.attempt_id, "the receivers are no group of the configuration's target_shape"))
+            return
         for other in list(self._plans.values()):
             if other.group_index == plan.group_index and other.rank != plan.rank:
                 stale = min(other, plan, key=lambda candidate: candidate.rank)
@@ -401,6 +406,13 @@ class Worker:
         for link in self._links:
             if any(map(link.has_incarnation, plan.incarnations)):
                 link.send(Failed(plan.attempt_id, "a coordinator with a newer lease has taken over the group"))
+
+
+def _has_signed_receivers(cluster: ClusterConfig, plan: Plan, task: ResultTransferTask) -> bool:
+    """No coordinator may choose the members or the T of a group that receives results (leak)."""
+    if (target := cluster.target_shape) is None or task.receiving_group != cluster.select_shape(target.number).group:
+        return False
+    return tuple(map(dict(enumerate(plan.workers)).get, task.receivers)) in target.groups
 
 
 async def _log_failure(operation: Awaitable[None]) -> None:

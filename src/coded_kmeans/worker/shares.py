@@ -65,7 +65,7 @@ class ShareStore:
         get_mask_budget: Callable[[int], int] = lambda free_bytes: 0,
         has_linear_checksums: bool = False,
     ) -> None:
-        self._has_linear_checksums = has_linear_checksums
+        self.has_linear_checksums = has_linear_checksums
         self._objects, self._on_change, self._get_mask_budget = objects, on_change, get_mask_budget
         self.names = {name for name in objects.list_names() if not is_mask_name(name)}
         self._mask_sizes: dict[str, int] = {}
@@ -197,7 +197,7 @@ class ShareStore:
             record_progress()
 
     def _is_wrong_share(self, name: str, data: memoryview) -> bool:
-        return self._has_linear_checksums and is_validated_share_name(name) and contradicts_trailer(name, data)
+        return self.has_linear_checksums and is_validated_share_name(name) and contradicts_trailer(name, data)
 
     def _read_verified(self, name: str) -> memoryview | None:
         data = self._objects.read(name)

@@ -1,7 +1,9 @@
 """The download of one committed iteration: the centers and the caller's labels."""
 
-from collections.abc import Iterator
-from typing import NamedTuple
+import contextlib
+import functools
+from collections.abc import Awaitable, Callable, Iterator
+from typing import NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -12,11 +14,13 @@ from coded_kmeans.api.worker_requests import ReadCenters, ReadLabels
 from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.result import Result, split_labels
-from coded_kmeans.client.transfer.share_reader import ShareReader
-from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.client.transfer.share_reader import ShareReader, get_result_group
+from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.fields.field import Array
 from coded_kmeans.lloyd.layout import WITHHELD, ShareLayout
 from coded_kmeans.lloyd.quantization import dequantize_centers
+
+Downloaded = TypeVar("Downloaded")
 
 GROUP_FAILOVER_SECONDS = 1.0
 """Centers that have not arrived after this time are also requested from the next group."""
@@ -35,7 +39,29 @@ class _LabelTarget(NamedTuple):
 async def download_result(
     session: Session, job_id: str, iteration: int | None, on_progress: ProgressCallback
 ) -> Result:
+    read_result = functools.partial(_read_result, session, job_id, on_progress)
+    return await follow_transfers(session, job_id, iteration, read_result)
+
+
+async def follow_transfers(
+    session: Session, job_id: str, iteration: int | None, read: Callable[[ResultLocation], Awaitable[Downloaded]]
+) -> Downloaded:
+    """Return `read` of the iteration's location. Start again if a change of the shape has deleted those shares."""
     location = await locate_result(session, job_id, iteration)
+    while True:
+        try:
+            return await read(location)
+        except UnavailableError:
+            with contextlib.suppress(CodedKMeansError):
+                await session.get_cluster_status()
+            if session.cluster.shape_number == location.shape_number:
+                raise
+        location = await locate_result(session, job_id, location.iteration)
+
+
+async def _read_result(
+    session: Session, job_id: str, on_progress: ProgressCallback, location: ResultLocation
+) -> Result:
     download, parameters = Download(session, job_id, location), location.parameters
     row_counts = [sum(segment.row_count for segment in segments) for segments in location.uploads.values()]
     on_progress(0, sum(row_counts))
@@ -61,6 +87,7 @@ async def locate_result(session: Session, job_id: str, iteration: int | None) ->
     """Return a location whose `unverified_workers` include the excluded ones."""
     cluster_status = await session.confirm_cluster()
     location = await session.coordinator_pool.call(LocateResult(job_id, iteration), ResultLocation)
+    await session.follow_configuration(location.shape_number)
     unverified_workers = location.unverified_workers + cluster_status.excluded_workers
     return msgspec.structs.replace(location, unverified_workers=unverified_workers)
 
@@ -72,7 +99,7 @@ def list_segments(location: ResultLocation) -> list[Segment]:
 class Download:
     def __init__(self, session: Session, job_id: str, location: ResultLocation) -> None:
         self._session, self._job_id, self._location = session, job_id, location
-        self._layout = ShareLayout(session.cluster.get_group(location.surplus_count), location.parameters)
+        self._layout = ShareLayout(get_result_group(session, location), location.parameters)
 
     async def read_labels(
         self, segments: list[Segment], on_progress: ProgressCallback = lambda *_: None
@@ -99,7 +126,7 @@ class Download:
     async def read_centers(self) -> Array:
         """Return the centers from the first group that delivers them, starting with one that has the caller's rows."""
         layout, group_count = self._layout, len(self._location.groups)
-        request = ReadCenters(self._job_id, self._location.iteration)
+        request = ReadCenters(self._job_id, self._location.iteration, self._location.transfer_id)
         share_format, decode_centers = layout.get_format(self._location.release_kind), layout.decode_download
         first_group_index = next((segment.group_index for segment in list_segments(self._location)), 0)
         results: list[Array] = []
@@ -138,9 +165,8 @@ class Download:
 
     async def _read_targets(self, targets: list[_LabelTarget]) -> None:
         layout, group = self._layout, self._layout.group
-        request = ReadLabels(
-            self._job_id, self._location.iteration, tuple(segment.object_name for segment, _ in targets)
-        )
+        segment_names = tuple(segment.object_name for segment, _ in targets)
+        request = ReadLabels(self._job_id, self._location.iteration, segment_names, self._location.transfer_id)
         block_counts = [layout.count_blocks(segment.row_count) for segment, _ in targets]
         share_format, group_index = layout.get_format("labels", sum(block_counts)), targets[0].segment.group_index
         reader = ShareReader(self._session, self._location, group_index, request, share_format, layout.decode_labels)

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from coded_kmeans.api.requests import ResultLocation
 from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
-from coded_kmeans.client.transfer.download import Download, list_segments, locate_result
+from coded_kmeans.client.transfer.download import Download, follow_transfers, list_segments, locate_result
 from coded_kmeans.lloyd.parameters import JobParameters
 
 WINDOW_ROW_COUNT = 2**20
@@ -35,7 +35,13 @@ async def download_history(
     session: Session, job_id: str, iteration: int | None, on_progress: ProgressCallback
 ) -> History:
     """Read only what `download_result` reads for each iteration. `on_progress` counts the labels of all iterations."""
-    last_location = await locate_result(session, job_id, iteration)
+    read_history = functools.partial(_read_history, session, job_id, on_progress)
+    return await follow_transfers(session, job_id, iteration, read_history)
+
+
+async def _read_history(
+    session: Session, job_id: str, on_progress: ProgressCallback, last_location: ResultLocation
+) -> History:
     locations = {last_location.iteration: last_location}
     centers: dict[int, NDArray[np.int64]] = {}
     iterations = range(1, last_location.iteration + 1)

@@ -14,7 +14,7 @@ from coded_kmeans.client.connections.peers import WorkerCall, check_quorum
 from coded_kmeans.client.connections.session import Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.coding.error_location import find_wrong_positions
-from coded_kmeans.coding.group import SURPLUS_COUNT
+from coded_kmeans.coding.group import SURPLUS_COUNT, GroupParameters
 from coded_kmeans.coding.lagrange import Shares, get_code
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.fields.field import Array
@@ -30,6 +30,10 @@ SURPLUS_TIMEOUT_SECONDS = 0.25
 logger = logging.getLogger(__name__)
 
 
+def get_result_group(session: Session, location: ResultLocation) -> GroupParameters:
+    return session.cluster.select_shape(location.shape_number).get_group(location.surplus_count)
+
+
 class ShareReader:
     """Sends `request` to all workers of a group. `decode` raises UnavailableError if its shares are inconsistent."""
 
@@ -43,7 +47,7 @@ class ShareReader:
         decode: Callable[[Shares], Array],
     ) -> None:
         self._session, self._request, self._format, self._decode = session, request, share_format, decode
-        self._group, self._timeout_seconds = session.cluster.get_group(location.surplus_count), session.timeout_seconds
+        self._group, self._timeout_seconds = get_result_group(session, location), session.timeout_seconds
         self._worker_indexes, self._unverified_workers = location.groups[group_index], location.unverified_workers
         self._operation = f"read iteration {request.iteration} from group {group_index}"
         self._calls = [WorkerCall(session.get_worker(index)) for index in self._worker_indexes]

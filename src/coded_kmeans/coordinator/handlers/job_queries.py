@@ -181,6 +181,7 @@ class JobQueries:
             )
         if iteration > job.committed_iteration:
             raise RefusedError(f"job {job.job_id} has not committed iteration {iteration}; its state is {job.state}")
+        progress.check_retained(iteration)
         uploads = progress.locate_labels(holder, iteration)
         if not uploads:
             is_excluded = holder in list_excluded_holders(job, progress.manifests)
@@ -194,9 +195,11 @@ class JobQueries:
             uploads,
             view.unverified_workers,
             progress.column_digest,
-            job.surplus_count,
+            progress.retained_layout.group.surplus_count,
             progress.commits[iteration - 1].release_kind,
             job=self._summarize_job(job),
+            shape_number=self._context.cluster.shape_number,
+            transfer_id=progress.transfer.transfer_id if progress.transfer else None,
         )
 
     async def _list_tasks(self, job_id: str) -> TaskList:

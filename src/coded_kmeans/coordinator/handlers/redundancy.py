@@ -19,7 +19,7 @@ def _iterate_confirmed_objects(context: Context, group_index: int) -> Iterator[t
     """Yield the name and the description of each input and committed result."""
     for progress in context.view.stored_jobs.values():
         names = set(progress.list_irreplaceable_inputs())
-        for commit in progress.commits:
+        for commit in progress.retained_commits:
             names.update(commit.object_names)
         for name, live_object in progress.live_objects.items():
             if name in names and live_object.group_index == group_index:

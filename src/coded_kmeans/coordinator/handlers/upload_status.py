@@ -99,7 +99,7 @@ def _describe_losses(context: Context, progress: JobProgress, peer: Identity) ->
     ]
     items += [
         f"results of iteration {commit.iteration}"
-        for commit in progress.commits
+        for commit in progress.retained_commits
         if not lost_names.isdisjoint(commit.centers + commit.releases + commit.labels)
     ]
     if not items:

@@ -26,7 +26,7 @@ def _get_lacking_workers(context: Context, name: str, reporting_workers: int) ->
 def _may_lack_checksum(context: Context, name: str) -> bool:
     """Only a job of release 0.3.0 or earlier has such shares in a group that stores linear checksums."""
     progress = context.view.stored_jobs.get(parse_object_name(name)[0])
-    return is_validated_share_name(name) and not (progress and progress.job.has_linear_checksums)
+    return is_validated_share_name(name) and not (progress and progress.has_linear_checksums)
 
 
 def count_required_shares(context: Context, name: str, live_object: LiveObject) -> int:

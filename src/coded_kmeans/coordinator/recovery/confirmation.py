@@ -204,9 +204,8 @@ class Confirmation:
                 commits = latest.commits[: job.committed_iteration]
                 results = latest.results if len(commits) == len(latest.commits) and job.sealed_at else {}
                 count = latest.completed_row_passes if job.sealed_at else 0
-                return JobProgress(
-                    context.cluster, job, 0, manifests, commits, results, stagings, latest_row_pass_count=count
-                )
+                progress = JobProgress(latest.cluster, job, 0, manifests, commits, results, stagings)
+                return dataclasses.replace(progress, latest_row_pass_count=count, transfers=latest.transfers)
         raise self._create_error(job_id, count)
 
     async def _read_report(self, job_id: str) -> tuple[JobRecord | bool | None, int]:

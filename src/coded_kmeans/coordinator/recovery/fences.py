@@ -27,6 +27,7 @@ class JobSummary(NamedTuple):
     is_sealed: bool
     upload_ids: dict[str, None]
     """Of the acknowledged, withdrawn and unfinished uploads. Empty once the job has succeeded."""
+    transfer_ids: tuple[str, ...] = ()
 
 
 class GenerationCopy(Generation, frozen=True):
@@ -40,7 +41,8 @@ def create_generation_copy(view: MetadataView) -> GenerationCopy:
         job, upload_ids = progress.job, []
         if job.state != "succeeded":
             upload_ids = sorted({*progress.manifest_digests, *(each.upload_id for each in progress.stagings)})
-        jobs[job_id] = JobSummary(job.state_version, job.sealed_at is not None, dict.fromkeys(upload_ids))
+        transfer_ids = tuple(each.transfer_id for each in progress.transfers)
+        jobs[job_id] = JobSummary(job.state_version, job.sealed_at is not None, dict.fromkeys(upload_ids), transfer_ids)
     return GenerationCopy(**asdict(view.generation), jobs=jobs)
 
 
@@ -59,6 +61,8 @@ class Fence(NamedTuple):
             return int(suffix) <= job.state_version
         if kind == "commit":
             return job.is_sealed
+        if kind == "transfer":
+            return suffix in job.transfer_ids
         return kind != "tombstone" and suffix.partition("-")[0] in job.upload_ids
 
     def remove_unconfirmed_records(self, context: Context, scope: str, bitmaps: RecordBitmaps) -> RecordBitmaps:

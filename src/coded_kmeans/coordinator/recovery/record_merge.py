@@ -19,6 +19,7 @@ from coded_kmeans.api.record_versions import (
     extends_job,
 )
 from coded_kmeans.api.records import CLUSTER_SCOPE, Commit, JobRecord, Manifest, Seal, Withdrawal, decode_record
+from coded_kmeans.api.result_transfers import ResultTransfer
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.placement_merge import select_placement
 from coded_kmeans.coordinator.recovery.record_reader import RecordReader
@@ -36,6 +37,7 @@ from coded_kmeans.coordinator.state.catalog import (
     format_manifest_key,
 )
 from coded_kmeans.coordinator.state.cluster.suspects import format_suspect_key
+from coded_kmeans.coordinator.state.job_loader import format_transfer_key
 from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging
 from coded_kmeans.coordinator.state.view import MetadataView
 from coded_kmeans.errors import UnavailableError
@@ -150,9 +152,19 @@ class JobMerge:
         writes = await self._list_deletions("manifest/", "commit/", *(() if is_seal_stored else ("result/", "copy/")))
         writes |= {format_manifest_key(job_id, each.holder, each.name): each for each in manifests}
         writes |= {format_commit_key(job_id, each.iteration): each for each in commits}
+        writes |= await self._merge_transfers() if commits else {}
         if latest and not seal:  # A seal that is ahead of `latest` has the entries of its own changes.
             writes |= create_version_entry(context, latest, job)
         return writes | await self._merge_stagings(job, manifests) | {JOB_PREFIX + job_id: job}
+
+    async def _merge_transfers(self) -> Writes:
+        """The store keeps one that no worker holds, because no object is deleted before a quorum does."""
+        versions = self._votes.select_versions("transfer")
+        records = await self._reader.fetch_records(list(versions.values()), self._votes.bitmaps)
+        return {
+            format_transfer_key(self._job_id, transfer_id): decode_record(data, ResultTransfer)
+            for transfer_id, data in zip(versions, records, strict=True)
+        }
 
     async def _merge_stagings(self, job: JobRecord, manifests: tuple[Manifest, ...]) -> Writes:
         """Of the complete uploads with one name, that whose shares are on the most workers stays in validation."""

@@ -29,6 +29,7 @@ from coded_kmeans.api.records import (
     format_revocation_name,
     format_tombstone_name,
 )
+from coded_kmeans.api.result_transfers import ResultTransfer, format_transfer_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import Generation, Placement
 from coded_kmeans.coordinator.state.progress import JobProgress
@@ -60,12 +61,13 @@ def _list_copied_stagings(progress: JobProgress) -> list[Staging]:
 
 def _list_job_records(progress: JobProgress) -> ExpectedRecords:
     job, job_id = progress.job, progress.job.job_id
-    records: dict[str, JobRecord | Seal | Commit] = {}
+    records: dict[str, JobRecord | Seal | Commit | ResultTransfer] = {}
     if job.state != "succeeded":
         records[format_job_name(job_id, job.state_version)] = job
     if job.sealed_at is not None:
         records[format_commit_name(job_id, 0)] = create_seal(job, progress.manifests)
         records |= {format_commit_name(job_id, index): each for index, each in enumerate(progress.commits, 1)}
+        records |= {format_transfer_name(job_id, each.transfer_id): each for each in progress.transfers}
     return {
         **{RecordVersion(each.format_record_name(), ""): each for each in _list_copied_stagings(progress)},
         **{RecordVersion(name, compute_record_digest(record)): record for name, record in records.items()},
@@ -106,7 +108,7 @@ class RecordTable:
         return self._get_cached(scope, names, lambda: {RecordVersion(name, ""): scope for name in names})
 
     def get_job_records(self, progress: JobProgress) -> ExpectedRecords:
-        source = progress.job, progress.manifests, progress.commits, progress.stagings
+        source = progress.job, progress.manifests, progress.commits, progress.stagings, progress.transfers
         return self._get_cached(progress.job.job_id, source, lambda: _list_job_records(progress))
 
     def _list_cluster_records(self) -> ExpectedRecords:
@@ -160,6 +162,9 @@ class RecordTable:
         if kind == "commit":
             distance = int(suffix) - (-1 if job.sealed_at is None else job.committed_iteration)
             return "conflicting" if distance < 1 else "missing" if distance == 1 else "orphaned"
+        if kind == "transfer":
+            is_stored = any(each.transfer_id == suffix for each in progress.transfers)
+            return "conflicting" if is_stored else "missing" if job.committed_iteration else "orphaned"
         if kind == "staging":
             upload_id, staging_id, _ = suffix.split("-")
             if job.sealed_at is not None or upload_id in progress.manifest_digests:

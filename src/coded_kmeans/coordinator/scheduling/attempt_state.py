@@ -26,7 +26,7 @@ from dataclasses import dataclass, field
 from typing import Literal, NamedTuple, TypeAlias
 
 from coded_kmeans.api.control import Decided, Failed, Finished, Plan, Reported
-from coded_kmeans.api.tasks import AssignTask, RepairTask, ValidateTask
+from coded_kmeans.api.tasks import AssignTask, RepairTask, ResultTransferTask, ValidateTask
 from coded_kmeans.coding.group import SURPLUS_COUNT, GroupParameters
 from coded_kmeans.mpc.runtime.arbiter import Arbiter
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
@@ -113,6 +113,10 @@ class AttemptState:
     ) -> None:
         self._plan, self._group, self._timeout_factor = plan, group, timeout_factor
         self._group_masks = [((1 << group.size) - 1) << start for start in range(0, len(plan.workers), group.size)]
+        self._quorums, self._group_index = [group.quorum] * len(self._group_masks), plan.group_index
+        if isinstance(task := plan.task, ResultTransferTask):
+            self._group_masks = [self._group_masks[0], build_mask(task.receivers)]
+            self._quorums, self._group_index = [group.quorum, task.receiving_group.quorum], task.sending_group_index
         self._arbiter = Arbiter(group, load, build_mask(plan.task.targets) if isinstance(plan.task, RepairTask) else 0)
         self.finished = self.failed = 0
         self._awaited = build_mask(position for position, incarnation in enumerate(plan.incarnations) if incarnation)
@@ -169,7 +173,7 @@ class AttemptState:
         if self._is_complete(responsive):
             return [Success()]
         if not self._has_quorums(live | self.finished):
-            return [Failure("lost", f"too few workers remain in group {self._plan.group_index}: {self._last_failure}")]
+            return [Failure("lost", f"too few workers remain in group {self._group_index}: {self._last_failure}")]
         if self._has_lost_surplus_sender(live & tick.timely):
             return [Failure("lost", f"a sender of a repair in group {self._plan.group_index} stopped responding")]
         self._advance_timeouts(tick, elapsed_seconds, live)
@@ -197,7 +201,8 @@ class AttemptState:
         return [] if is_pending and (self._invalid_reasons or not failure.named_workers) else [failure]
 
     def _has_quorums(self, positions: int) -> bool:
-        return all((positions & mask).bit_count() >= self._group.quorum for mask in self._group_masks)
+        groups = zip(self._group_masks, self._quorums, strict=True)
+        return all((positions & mask).bit_count() >= quorum for mask, quorum in groups)
 
     def _has_lost_surplus_sender(self, timely: int) -> bool:
         """Return whether a repair waits for a sender without which a new attempt could proceed."""
@@ -211,7 +216,7 @@ class AttemptState:
     def _is_complete(self, responsive: int) -> bool:
         if isinstance(self._plan.task, RepairTask):
             return not build_mask(self._plan.task.targets) & responsive & ~self.finished
-        return (self.finished & self._group_masks[-1]).bit_count() >= self._group.quorum
+        return (self.finished & self._group_masks[-1]).bit_count() >= self._quorums[-1]
 
     def _advance_timeouts(self, tick: Tick, elapsed_seconds: float, live: int) -> None:
         previous, self._progress = self._progress, sum(tick.progress.values())
@@ -236,7 +241,7 @@ class AttemptState:
             self._degraded_seconds = max(self._degraded_seconds - DEGRADED_DECAY_RATE * elapsed_seconds, 0.0)
 
     def _describe_stall(self, responsive: int) -> Failure:
-        workers, group_index = self._plan.workers, self._plan.group_index
+        workers, group_index = self._plan.workers, self._group_index
         links = self._arbiter.find_failing_links(responsive & self._group_masks[0])
         if not links and (receivers := responsive & ~self._group_masks[0] & ~self.finished):
             indexes = [workers[position] for position in iterate_mask(receivers)][:REPORTED_LINK_COUNT]

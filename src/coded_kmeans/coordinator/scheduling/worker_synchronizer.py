@@ -5,8 +5,10 @@ import weakref
 
 from coded_kmeans.api.control import ConnectPeers
 from coded_kmeans.api.objects import parse_object_name
-from coded_kmeans.api.records import CLUSTER_SCOPE
+from coded_kmeans.api.records import CLUSTER_SCOPE, is_record_name
+from coded_kmeans.api.result_transfers import parse_shape_number
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.reconfiguration.transfers import has_durable_transfer, is_obsolete_object
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
@@ -20,10 +22,12 @@ PERIOD_SECONDS = 0.25
 COLLECTION_SECONDS = 2.0
 
 
-def _is_superseded(name: str, progress: JobProgress) -> bool:
+def _is_superseded(context: Context, name: str, progress: JobProgress) -> bool:
     _, kind, suffix = parse_object_name(name)
+    if parse_shape_number(name) is not None or (progress.has_replaced_shape and not is_record_name(name)):
+        return is_obsolete_object(context, progress, name)
     if progress.job.state == "succeeded":
-        return kind != "commit"
+        return kind not in ("commit", "transfer")
     if kind == "staging":
         return suffix.partition("-")[0] in progress.manifest_digests
     if kind == "job":
@@ -37,7 +41,7 @@ def _list_garbage(context: Context, progress: JobProgress) -> tuple[list[str], l
     discarded_ids = {staging.staging_id for staging in progress.stagings if staging.state == "discarded"}
     upload_names = (name for name in names if discarded_ids and parse_object_name(name)[1] in ("rows", "staging"))
     discarded_names = [name for name in upload_names if parse_staging_id(name) in discarded_ids]
-    return discarded_names, [name for name in names if _is_superseded(name, progress)]
+    return discarded_names, [name for name in names if _is_superseded(context, name, progress)]
 
 
 class WorkerSynchronizer:
@@ -94,12 +98,15 @@ class WorkerSynchronizer:
 
     def _is_durable(self, progress: JobProgress) -> bool:
         """The rows stay until the last commit or their withdrawal would survive a loss of the metadata and S disks."""
-        if progress.job.state == "succeeded" and list_objects_without_quorum(self._context, progress.commits[-1]):
+        if progress.has_replaced_shape:
+            if not has_durable_transfer(self._context, progress):
+                return False
+        elif progress.job.state == "succeeded" and list_objects_without_quorum(self._context, progress.commits[-1]):
             return False
         return self._publisher.has_durable_records(progress.job.job_id)
 
     def _collect_garbage(self, workers: int) -> None:
-        """Only a tombstone, a withdrawal or a job's success releases an object. Absence from the metadata does not."""
+        """A tombstone, a withdrawal, a job's success or a new shape releases objects. A missing record does not."""
         view, registry = self._context.view, self._context.registry
         if not self._publisher.may_release_objects():
             return

@@ -5,6 +5,7 @@ from typing import TypeVar
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.migrations import decode_commit
 from coded_kmeans.api.records import JobRecord, Manifest, decode_record
+from coded_kmeans.api.result_transfers import ResultTransfer
 from coded_kmeans.coordinator.state.catalog import (
     BatchCopy,
     decode_results,
@@ -20,6 +21,14 @@ from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.metadata.interface import Entry, KeyRange
 
 Record = TypeVar("Record")
+
+
+def format_transfer_key(job_id: str, transfer_id: str = "") -> str:
+    return format_data_prefix(job_id, "transfer/") + transfer_id
+
+
+def _may_have_transfers(cluster: ClusterConfig, job: JobRecord) -> bool:
+    return bool(job.committed_iteration and cluster.shapes) and cluster.configuration_number > job.configuration_number
 
 
 class MissingRangeError(Exception):
@@ -63,6 +72,8 @@ def predict_ranges(
         ranges |= set(_list_added_manifest_ranges(cached)) if cached else {_get_manifest_range(job_id)}
     if job.sealed_at is not None and (is_changed or not cached):
         ranges.add(_get_commit_range(job_id, len(cached.commits) if cached else 0))
+    if _may_have_transfers(cluster, job) and (is_changed or not cached or cached.has_changing_results):
+        prefixes.append(format_transfer_key(job_id))
     return ranges | set(map(KeyRange, prefixes))
 
 
@@ -89,7 +100,7 @@ class JobLoader:
 
     def load_job(self, job: JobRecord, revision: int, cached: JobProgress | None) -> JobProgress | None:
         """Return None if the job's other records contradict `job`."""
-        snapshot, job_id = self._snapshot, job.job_id
+        snapshot, job_id, cluster = self._snapshot, job.job_id, self._cluster.select_shape(job.configuration_number)
         is_unchanged = cached is not None and cached.revision == revision
         if cached and is_unchanged and not cached.has_changing_results:
             return cached
@@ -110,6 +121,8 @@ class JobLoader:
             prefixes = []
         if job.sealed_at is None and can_speculate(job):
             prefixes.append(format_pass_prefix(job_id, 0))
+        if cluster.is_shape_replaced:
+            prefixes = []
         current_results, obsolete = decode_results([each for prefix in prefixes for each in snapshot[KeyRange(prefix)]])
         results, copies = {result.key: result for result in current_results}, {}
         self.obsolete_results += obsolete
@@ -119,7 +132,12 @@ class JobLoader:
         if cached and is_unchanged and (cached.results, cached.copies) == (results, copies):
             return cached
         commits = commits[: job.committed_iteration]
-        progress = JobProgress(self._cluster, job, revision, manifests, commits, results, stagings, index, copies)
+        transfers: tuple[ResultTransfer, ...] = ()
+        if _may_have_transfers(cluster, job):
+            transfers = tuple(snapshot.decode_records(format_transfer_key(job_id), ResultTransfer))
+        progress = JobProgress(
+            cluster, job, revision, manifests, commits, results, stagings, index, copies, transfers=transfers
+        )
         if len(commits) < job.committed_iteration or progress.index.row_counts.total() != job.row_count:
             return self.load_job(job, revision, None) if cached else None
         return progress

@@ -7,13 +7,15 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.api.records import Batch, Commit, JobRecord, Manifest, list_batches
+from coded_kmeans.api.records import Batch, Commit, JobRecord, Manifest, list_batches, list_layout_batches
 from coded_kmeans.api.requests import Segment
+from coded_kmeans.api.result_transfers import ResultTransfer, find_latest_transfer
 from coded_kmeans.api.segments import iterate_segment_prefixes
 from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskKey, TaskResult
 from coded_kmeans.coordinator.state.speculation import can_speculate, list_first_pass_batches, list_speculative_batches
 from coded_kmeans.coordinator.state.uploads.manifest_index import ManifestIndex
 from coded_kmeans.coordinator.state.uploads.staging import Staging
+from coded_kmeans.errors import RefusedError
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.release import ReleaseRule, choose_release_rule
 
@@ -21,6 +23,7 @@ from coded_kmeans.lloyd.release import ReleaseRule, choose_release_rule
 @dataclass(frozen=True)
 class JobRecords:
     cluster: ClusterConfig
+    """With the thresholds and groups of the job's own shape."""
     job: JobRecord
     revision: int
     manifests: tuple[Manifest, ...]
@@ -35,6 +38,39 @@ class JobRecords:
     """By batch index."""
     latest_row_pass_count: int = 0
     """If these are the records of an earlier state, the `completed_row_passes` of the latest one."""
+    transfers: tuple[ResultTransfer, ...] = ()
+    """To later shapes, abandoned targets included."""
+
+    @property
+    def has_replaced_shape(self) -> bool:
+        """Whether another shape is in effect. Only the job's results exist there, so it never runs a task again."""
+        return self.cluster.is_shape_replaced
+
+    @functools.cached_property
+    def transfer(self) -> ResultTransfer | None:
+        """The transfer to the shape in effect."""
+        return find_latest_transfer(self.transfers, self.cluster.shapes[-1].number) if self.has_replaced_shape else None
+
+    @functools.cached_property
+    def retained_commits(self) -> tuple[Commit, ...]:
+        """The commits with their objects in the shape in effect."""
+        if transfer := self.transfer:
+            commits = self.commits[: len(transfer.iterations)]
+            return tuple(transfer.rename_objects(self.job.job_id, commit) for commit in commits)
+        return () if self.has_replaced_shape else self.commits
+
+    @functools.cached_property
+    def retained_layout(self) -> ShareLayout:
+        return self.transfer.get_layout(self.cluster, self.job) if self.transfer else self.layout
+
+    @functools.cached_property
+    def retained_batches(self) -> list[Batch]:
+        return list_layout_batches(self.job, self.manifests, self.retained_layout) if self.transfer else self.batches
+
+    @property
+    def has_linear_checksums(self) -> bool:
+        """As `JobRecord.has_linear_checksums`, in the shape in effect."""
+        return self.retained_layout.group.has_linear_checksums if self.transfer else self.job.has_linear_checksums
 
     @functools.cached_property
     def index(self) -> ManifestIndex:
@@ -53,7 +89,8 @@ class JobRecords:
     @functools.cached_property
     def complete_stagings(self) -> list[Staging]:
         """The validating stagings, also of a cancelled job: only validated shares are repaired in the background."""
-        return [each for each in self.stagings if each.state == "validating" and self.job.keeps_complete_uploads]
+        is_kept = self.job.keeps_complete_uploads and not self.has_replaced_shape
+        return [each for each in self.stagings if each.state == "validating" and is_kept]
 
     @functools.cached_property
     def retained_stagings(self) -> list[Staging]:
@@ -185,10 +222,19 @@ class JobRecords:
         result = self.results.get(TaskKey(self.job.job_id, pass_index, "assign", batch.index))
         return result or self._speculative_results.get(batch.index)
 
+    def check_retained(self, iteration: int) -> None:
+        """Raise RefusedError unless the shape in effect has the results of the committed `iteration`."""
+        if iteration > len(self.retained_commits):
+            raise RefusedError(
+                f"iteration {iteration} of job {self.job.job_id} was not transferred when the groups of configuration "
+                f"{self.job.configuration_number} were replaced"
+            )
+
     def locate_labels(self, holder: str, iteration: int) -> dict[str, tuple[Segment, ...]]:
         """Return the segments of each upload of `holder`, with the group that holds their labels of `iteration`."""
-        commit = self.commits[iteration - 1]
-        groups = {name: commit.label_groups[batch.index] for batch in self.batches for name in batch.object_names}
+        # The labels of a single cluster have no bits, and are not transferred.
+        label_groups = self.retained_commits[iteration - 1].label_groups or (0,) * len(self.batches)
+        groups = {name: label_groups[batch.index] for batch in self.batches for name in batch.object_names}
         return {
             manifest.name: tuple(replace(each, group_index=groups[each.object_name]) for each in manifest.segments)
             for manifest in sorted(self.manifests, key=Manifest.get_receipt_order)

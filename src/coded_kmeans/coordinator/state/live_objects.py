@@ -41,13 +41,12 @@ def describe_segment(records: JobRecords, segment: Segment) -> LiveObject:
 
 
 def _iterate_committed_objects(records: JobRecords) -> _Objects:
-    get_format = records.layout.get_format
-    for commit in records.commits:
+    get_format = records.retained_layout.get_format
+    for commit in records.retained_commits:
         yield from ((name, index, get_format("centers")) for index, name in enumerate(commit.centers))
         yield from ((name, index, get_format(commit.release_kind)) for index, name in enumerate(commit.releases))
-        yield commit.counts, HOME_GROUP_INDEX, get_format("counts")
-        yield commit.fallback, HOME_GROUP_INDEX, get_format("fallback")
-        for name, group_index, batch in zip(commit.labels, commit.label_groups, records.batches, strict=True):
+        yield from ((name, HOME_GROUP_INDEX, get_format(kind)) for kind, name in commit.get_home_objects().items())
+        for name, group_index, batch in zip(commit.labels, commit.label_groups, records.retained_batches, strict=False):
             yield name, group_index, get_format("labels", batch.block_count)
 
 
@@ -119,12 +118,12 @@ def _iterate_task_outputs(records: JobRecords) -> _Objects:
 
 
 def list_live_objects(records: JobRecords, start: JobStart, validation_tasks: ValidationTasks) -> dict[str, LiveObject]:
-    """Return the committed results and, unless the job has succeeded, the inputs of its remaining tasks."""
+    """Return the committed results and, if the job can continue, the inputs of its remaining tasks."""
     parts = [_iterate_committed_objects(records)]
-    if records.job.state != "succeeded":
+    if records.job.state != "succeeded" and not records.has_replaced_shape:
         parts += [start.iterate_objects(), _iterate_rows(records, validation_tasks), _iterate_task_outputs(records)]
     return {
-        name: LiveObject(group_index, object_format, records.job.surplus_count)
+        name: LiveObject(group_index, object_format, records.retained_layout.group.surplus_count)
         for name, group_index, object_format in itertools.chain(*parts)
         if name
     }

@@ -46,6 +46,8 @@ class JobProgress(JobRecords):
     @functools.cached_property
     def ready_tasks(self) -> list[ReadyTask]:
         """The tasks that have no result and whose inputs exist."""
+        if self.has_replaced_shape:
+            return []
         tasks = [create_ready_task(self.layout.group, each) for each in self.start.iterate_tasks()]
         if self.job.state != "running":
             return [*tasks, *iterate_ready_validations(self, self.validation_tasks)]

@@ -43,7 +43,8 @@ async def plan_warm_start(context: Context, request: CreateJob) -> WarmStart | N
             'add initial_centers = "k-means++" to use that while there is none'
         )
     check_same_coordinates(request.parameters, source.job.parameters, f"job {source.job.job_id}")
-    commit, holders = source.commits[-1], sorted({manifest.holder for manifest in source.manifests})
+    source.check_retained(source.job.committed_iteration)
+    commit, holders = source.retained_commits[-1], sorted({manifest.holder for manifest in source.manifests})
     return WarmStart(
         source_job_id=source.job.job_id,
         centers=commit.centers[HOME_GROUP_INDEX],

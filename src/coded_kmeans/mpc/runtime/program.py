@@ -8,7 +8,6 @@ An operation is declared once, by `Program.add_operation`: its inputs, its outpu
 among the steps is its step number. The cost of a program is the sum of the declared hops.
 """
 
-import copy
 import functools
 import math
 from collections.abc import Awaitable, Callable, Iterable, Sequence
@@ -155,8 +154,8 @@ class Program:
 
     def create_receiver_view(self, group: GroupParameters, positions: Points) -> "Program":
         """Return a program for the sharings of `group` at `positions`. It appends to this one, and must not deal."""
-        view = copy.copy(self)
-        view.group, view.positions = group, positions
+        view = Program(group)
+        view.operations, view.stage, view.positions = self.operations, self.stage, positions
         return view
 
     def add_operation(
