@@ -119,7 +119,9 @@ def _check_result(result):
 
 
 @contextlib.contextmanager
-def start_site_cluster(directory, sites, hosts, *init_options, inventory=None, program=DEFAULT_PROGRAM):
+def start_site_cluster(
+    directory, sites, hosts, *init_options, inventory=None, program=DEFAULT_PROGRAM, engine_count=None
+):
     """Start every host, and yield the SiteCluster. `inventory` has further keys. Clients have a site of their own."""
     round_trip_milliseconds = min(site.round_trip_milliseconds for site in sites.values())
     sites = sites | {CLIENT_SITE_INDEX: SiteSpec(round_trip_milliseconds=round_trip_milliseconds)}
@@ -131,6 +133,8 @@ def start_site_cluster(directory, sites, hosts, *init_options, inventory=None, p
         cluster.run_client(
             "cluster", "init", "cluster", "--inventory", "inventory.toml", "--holders", ",".join(HOLDERS), *init_options
         )
+        for path in directory.glob("cluster/hosts/*/workers/*/config.toml") if engine_count is not None else ():
+            path.write_text(f"engine_count = {engine_count}\n{path.read_text()}")
         try:
             cluster.start_hosts(hosts)
             yield cluster

@@ -105,9 +105,21 @@ class SiteNetwork(contextlib.ExitStack):
         return subprocess.Popen(command, env=_get_environment(), text=True, **options)
 
     def set_uplink(self, site_index, megabits_per_second):
-        bucket = f"root tbf rate {megabits_per_second}mbit burst {BURST_BYTES} latency {QUEUE_MILLISECONDS}ms"
+        bucket = _format_token_bucket(megabits_per_second)
         self._run_script(self._router_pids[site_index], f"tc qdisc replace dev uplink {bucket}")
         self._run_script(self._core_pid, f"tc qdisc replace dev site{site_index} {bucket}")
+
+    def cap_hosts(self, site_index, megabits_per_second):
+        """Limit what each host of the site sends, and what it receives."""
+        bucket = _format_token_bucket(megabits_per_second)
+        for number in range(1, self.sites[site_index].host_count + 1):
+            self._run_script(self._host_pids[site_index, number], f"tc qdisc replace dev eth0 {bucket}")
+            self._run_script(self._router_pids[site_index], f"tc qdisc replace dev host{number} {bucket}")
+
+    def read_host_bytes(self, site_index):
+        """Return what all hosts of the site have sent, with one set of headers for each offloaded packet."""
+        rows = map(str.split, Path(f"/proc/{self._router_pids[site_index]}/net/dev").read_text().splitlines())
+        return sum(int(row[1]) for row in rows if row[0].startswith("host"))
 
     def read_sent_bytes(self, site_index):
         """Return what has left the site, with one set of headers for each offloaded packet."""
@@ -205,6 +217,10 @@ class SiteNetwork(contextlib.ExitStack):
 
     def _run_script(self, pid, *lines):
         subprocess.run(self._build_command(pid, "sh", "-ec", "\n".join(lines)), check=True)
+
+
+def _format_token_bucket(megabits_per_second):
+    return f"root tbf rate {megabits_per_second}mbit burst {BURST_BYTES} latency {QUEUE_MILLISECONDS}ms"
 
 
 def _get_environment():
