@@ -81,7 +81,7 @@ class RecoveryCluster(SimulatedCluster):
     def create_job(self, holders="a", iteration_count=1, **options):
         bounds = {"lower_bounds": 0, "upper_bounds": 255, "precision_bits": 8, "minimum_release_size": 1}
         options.setdefault("initial_centers", INITIAL_CENTERS)
-        job = JobSpec.create(iteration_count=iteration_count, **bounds, **options)
+        job = JobSpec.create(iteration_count=iteration_count, **bounds | options)
         job_id = self.call("admin", "create_job", job)
         for holder in holders:
             self.upload_rows(job_id, holder)
