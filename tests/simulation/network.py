@@ -274,6 +274,7 @@ class SimulatedNetwork:
     """Implements `Network` for one process."""
 
     def __init__(self, fabric, loop, identity):
+        self.routes = {}
         self.fabric, self.loop, self.identity = fabric, loop, identity
         self.peer_certificates = PeerCertificates()
 

@@ -32,7 +32,7 @@ class ShapeChanges:
         cluster = self.cluster
         cluster.config = config
         for machine in cluster.workers:
-            if machine.is_up:  # The service of a process that has just started does not exist yet.
+            if machine.is_up:
                 machine.loop.call_soon(lambda machine=machine: machine.service.adopt_configuration(config))
         with cluster.stop_machines(cluster.coordinators):
             for client in cluster.clients.values():
@@ -134,7 +134,9 @@ class RandomFaults:
         if self.is_active and kind == "lose store":
             cluster.load_store(cluster.empty_store)
             return
-        candidates = list(filter(self._is_tolerated, cluster.coordinators if "coordinator" in kind else cluster.workers))
+        candidates = list(
+            filter(self._is_tolerated, cluster.coordinators if "coordinator" in kind else cluster.workers)
+        )
         if not (self.is_active and candidates):
             return
         self._faulty_machines.add(machine := self._random.choice(candidates))

@@ -30,7 +30,7 @@ def run_job(cluster, holders="ab", **options):
 def test_warm_start_is_the_same_before_and_after_two_changes(changes):
     """The source withholds centers, so the warm start also needs its flags and its fallback centers."""
     cluster = changes.cluster
-    source_id = run_job(cluster, initial_centers="k-means++", cluster_count=5, feature_count=2, minimum_release_size=12)
+    source_id = run_job(cluster, initial_centers=None, cluster_count=5, feature_count=2, minimum_release_size=12)
     options = {"initial_centers": None, "initial_centers_from_job": source_id, "cluster_count": 5, "feature_count": 2}
     assert cluster.call("a", "download", source_id).withheld_clusters
     source_results = changes.download_results(source_id, "ab")
