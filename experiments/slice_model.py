@@ -27,7 +27,7 @@ from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.runtime import step_order
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad, LeaderPool, LeaderSite
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
-from coded_kmeans.mpc.slices import leader
+from coded_kmeans.mpc.slices import leader, standby
 from coded_kmeans.mpc.slices.agreement import SLOW_SPEED, SliceAgreement, SliceReport
 from coded_kmeans.mpc.slices.messages import RunSchedule, RunSelection
 from coded_kmeans.mpc.slices.program import SliceProgram
@@ -165,7 +165,7 @@ class Model:
         self.epochs: list[tuple[Batch, int]] = []
         self.pause_times: dict[int, float] = {}
         self.killed: list[int] = []
-        self.has_fault = False
+        self.has_fault, self.group_index = False, 0
         self.kernels: list[list[tuple[float, Callable[[], None]]]] = [[] for _ in POSITIONS]
         self.step_counts = [(0, 0)] * GROUP_SIZE
         program = build_slice_program(self.group, options.blocks, not options.direct)
@@ -206,6 +206,7 @@ class Model:
         values += [step_order.FRAMES_PER_MISSED_STEP, options.round_trip_ms // 2]
         loop_costs = np.array([60e-6, 5e-3, 3e-6 * options.blocks]) * cpu * options.loop_factor
         values = [*values, *loop_costs, options.replay_factor, self.site_size, options.seed_departed, options.lanes]
+        values += [standby.FIRST_STANDBY_STEP if options.spare_followers >= 0 else -1, options.spare_followers]
         arrays = values, np.column_stack([replies, dealt, *costs * cpu]), workers
         self.core.configure_model(*(np.array(each, float).tobytes() for each in arrays))
         self.uplink_rate = options.uplink_megabits * TCP_PAYLOAD_BYTES_PER_MEGABIT
@@ -237,14 +238,8 @@ class Model:
                 self.core.set_down(position, True)
         generator = random.Random(f"{options.seed}/{int(self.now / options.pause_seconds + options.seed * 0.37)}")
         running = [each for each in range(GROUP_SIZE * options.groups) if each % GROUP_SIZE not in self.killed]
-        all_paused = generator.sample(running, options.paused)
-        paused = [each for each in all_paused if each < GROUP_SIZE] + self.killed
-        if (
-            options.groups == 2 and not options.slow_site
-        ):  # A stalled group leaves its half of the uplinks to the other.
-            is_other_stalled = len(all_paused) - len(paused) + 2 * len(self.killed) > options.fault_threshold
-            for site in range(options.sites):
-                self.core.set_uplink(site, int((1 + is_other_stalled) * self.uplink_rate / 1e3))
+        all_paused = (divmod(each, GROUP_SIZE) for each in generator.sample(running, options.paused))
+        paused = [position for index, position in all_paused if index == self.group_index] + self.killed
         self.pause_times = {position: self.pause_times.get(position, self.now) for position in paused}
         for position in POSITIONS:
             self.core.set_paused(position, position in self.pause_times)
@@ -368,7 +363,7 @@ def create_parser() -> argparse.ArgumentParser:
         ("batch-slices", 120, "the most slices of a batch"),
         ("fault-threshold", 15, "S"),
         ("paused", 0, "workers paused at a time"),
-        ("groups", 1, "over which the paused workers are drawn; only the first is modelled"),
+        ("groups", 1, "over which the paused workers are drawn"),
         ("sites", 1, "of equal size"),
         ("lists-sites", 1, "0: the leader pool does not know the sites"),
         ("uplink-megabits", 5000, "per second: this group's part of each site's uplink"),
@@ -389,6 +384,7 @@ def create_parser() -> argparse.ArgumentParser:
         ("cpu-factor", 1.0, "multiplies all CPU times"),
         ("loop-factor", 1.2, "multiplies the event loop's CPU times"),
         ("replay-factor", 1.0, "multiplies the CPU time of a missed step"),
+        ("spare-followers", -1, "beyond a quorum; the others are put on standby, unless this is negative"),
         ("seed", 0, "of the workers' speeds and the pauses"),
     ]:
         parser.add_argument(f"--{name}", type=type(default), default=default, help=description)

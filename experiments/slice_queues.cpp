@@ -6,14 +6,17 @@
 #include <deque>
 #include <queue>
 #include <random>
+#include <utility>
 #include <vector>
 using namespace std;
 
 constexpr double TICK = 1e-3;
+constexpr int POLL_TICKS = 2000;
 enum { REPLY = 0, REQUEST = 1, SHARES = 2, SEEDS = 4, PADS = 8 };
 struct Options {
     double size, quorum, seed_count, step_count, request_window, frames_per_missed_step, delay_ticks;
     double receive_seconds, send_seconds, start_seconds, replay_factor, site_size, seeds_departed_workers, lane_count;
+    double first_standby_step, spare_count;
 } options;
 struct Step { double reply_bytes, dealt_bytes, apply_seconds, seed_seconds, reply_seconds, leader_seconds; };
 struct Frame { int run; float bytes; short sender, receiver, step; char flags, pending_links, lane; };
@@ -39,7 +42,7 @@ struct Worker {
 struct Follower {
     double arrival = 0;
     short step = -1, dealt_count = 0, requested = -1, replied = -1, known_reply = -1, known_request = 0;
-    bool is_started = false, is_queued = false, has_result = false;
+    bool is_started = false, is_queued = false, has_result = false, is_standby = false;
 };
 struct Run {
     int leader, lane, step = 0;
@@ -47,7 +50,8 @@ struct Run {
     bool is_cancelled = false;
     vector<Follower> followers;
     vector<bool> is_seeded;
-    vector<int> replies;
+    vector<int> replies, standby;
+    pair<int, int> polled_state;
 };
 int group_size, step_count;
 long tick;
@@ -140,7 +144,7 @@ void advance_leader(int id) {
     for (int position = 0; position < group_size; position++) ranks[position] = run.followers[position].known_reply;
     for (int index = 0; index < int(run.replies.size()); index++) ranks[run.replies[index]] = step_count + group_size - index;
     for (int position = 0; position < group_size; position++)
-        if (workers[position].has_departed && !options.seeds_departed_workers) ranks[position] = 1 << 20;
+        if ((workers[position].has_departed && !options.seeds_departed_workers) || run.followers[position].is_standby) ranks[position] = 1 << 20;
     for (int offset = 1; offset < group_size; offset++) latest_first.push_back((run.leader + offset) % group_size);
     stable_sort(latest_first.begin(), latest_first.end(), [&](int a, int b) { return ranks[a] < ranks[b]; });
     int step = run.step++;
@@ -149,8 +153,28 @@ void advance_leader(int id) {
     for (int offset = 1; offset <= group_size; offset++) {
         int position = (run.leader + offset) % group_size, flags = run.is_seeded[step * group_size + position] ? SEEDS : SHARES;
         Follower &follower = run.followers[position];
+        if (follower.is_standby && run.step < step_count) continue;
         if (follower.known_reply >= run.step - options.request_window) flags |= REQUEST, follower.known_request = run.step;
         send_frame(run.leader, position, id, step, flags, flags & SHARES ? steps[step].dealt_bytes : 0);
+    }
+    if (run.step != options.first_standby_step) return;
+    erase_if(latest_first, [&](int each) { return run.followers[each].known_reply < step - options.request_window; });
+    latest_first.resize(max(latest_first.size() + 1 - options.quorum - options.spare_count, 0.0));
+    for (int position : run.standby = latest_first) run.followers[position].is_standby = true;
+}
+
+// As StandbyLeader.activate_followers.
+void activate_followers(int id) {
+    Run &run = runs[id];
+    auto previous_state = exchange(run.polled_state, {run.step, run.replies.size()});
+    int missing_count = options.quorum - run.replies.size();
+    if (run.polled_state != previous_state || missing_count <= 0 || missing_count > int(run.standby.size())) return;
+    for (int count = missing_count + options.spare_count; count-- && !run.standby.empty(); run.standby.pop_back()) {
+        int position = run.standby.back();
+        for (int step = options.first_standby_step; step < run.step; step++)
+            send_frame(run.leader, position, id, step, SHARES, steps[step].dealt_bytes);
+        send_frame(run.leader, position, id, run.step, REQUEST, 0);
+        run.followers[position].is_standby = false, run.followers[position].known_request = run.step;
     }
 }
 
@@ -264,6 +288,9 @@ int advance_time(int tick_count, int *output) {
         ranges::stable_sort(frames, {}, &Frame::step);
         for (Frame frame : frames) workers[frame.receiver].loops[frame.lane].inbox.push_back(frame);
         frames.clear();
+        for (int id = 0; tick % POLL_TICKS == 0 && id < int(runs.size()); id++)
+            if (!runs[id].is_cancelled && runs[id].step < step_count && !workers[runs[id].leader].is_paused && !workers[runs[id].leader].is_down)
+                activate_followers(id);
         for (int position = 0; position < group_size; position++) {
             Worker &worker = workers[position];
             if (worker.is_paused) continue;

@@ -29,6 +29,8 @@ TIMEOUT_TICKS = 1000
 class Batch:
     """Each `tick` completes the open epoch's deal and one step of each run. It asserts the rules of every decision."""
 
+    agreement_type = SliceAgreement
+
     def __init__(self, group, slice_count, pool=None, offset=0, step_count=STEP_COUNT):
         self.step_count = step_count
         self.group, self.slice_count, self.load = group, slice_count, LeaderLoad(pool, offset)
@@ -39,7 +41,7 @@ class Batch:
         """Pairs of a position and a run id."""
         self.step_counts = [(0, 0)] * group.size
         """Each position's seeded and explicit steps."""
-        self.agreement = SliceAgreement(group, self._create_report(0), self.load)
+        self.agreement = self.agreement_type(group, self._create_report(0), self.load)
 
     def list_active_runs(self):
         return [each for each, step in self.steps.items() if step < self.step_count and each not in self.cancelled_runs]

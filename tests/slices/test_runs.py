@@ -19,11 +19,12 @@ from coded_kmeans.mpc.runtime.execution import compute_checksum
 from coded_kmeans.mpc.runtime.program import Program, Sharing
 from coded_kmeans.mpc.runtime.session import ProtocolError, Session
 from coded_kmeans.mpc.slices.follower import Follower
-from coded_kmeans.mpc.slices.leader import REQUEST_WINDOW, Leader, deal_answers
+from coded_kmeans.mpc.slices.leader import REQUEST_WINDOW, deal_answers
 from coded_kmeans.mpc.slices.messages import REPLY, REQUEST, SEEDS, SHARES
 from coded_kmeans.mpc.slices.pads import PadTable, count_anchor_sets
 from coded_kmeans.mpc.slices.primitives import reshare
 from coded_kmeans.mpc.slices.program import SliceProgram
+from coded_kmeans.mpc.slices.standby import StandbyLeader
 
 GROUPS = [GroupParameters(*sizes).add_surplus() for sizes in [(4, 1, 1), (6, 1, 1), (9, 2, 2), (9, 1, 2), (8, 2, 1)]]
 STEP_COUNT = REQUEST_WINDOW + 5
@@ -54,13 +55,13 @@ def create_tables(layout):
 
 
 class Run:
-    """Raises a secret to the power `STEP_COUNT + 1`. A frame is a sender, a receiver, a step, flags and a payload."""
+    """Raises a secret to the power `step_count + 1`. A frame is a sender, a receiver, a step, flags and a payload."""
 
-    def __init__(self, group):
+    def __init__(self, group, step_count=STEP_COUNT, schedule="any leader"):
         self.group, self.secrets = group, np.full((group.slot_count, 1), 3, PRIME_FIELD.dtype)
-        self.program = program = SliceProgram(Program(group), 1)
+        self.program = program = SliceProgram(Program(group), 1, schedule=schedule)
         power = base = program.load_whole(Sharing(program.batch, PRIME_FIELD, group.degree, (1,)))
-        for _ in range(STEP_COUNT):
+        for _ in range(step_count):
             power = reshare(power * base)
         program.outputs = {"0": power}
         dealing, _ = deal_part(group, Part(PRIME_FIELD, 1, group.degree, True), self.secrets)
@@ -71,7 +72,7 @@ class Run:
             self.followers, create_tables(program.pad_layout), shares.values(), strict=True
         ):
             follower.start(tables, lambda execution, own=own: execution.add_input(base, own, compute_checksum(own)))
-        self.leader, self.sent_frames, self.pending_frames = Leader(group, LEADER, program.exchanges), [], []
+        self.leader, self.sent_frames, self.pending_frames = StandbyLeader(program, LEADER), [], []
         self.send_frames(LEADER, self.leader.start())
 
     def send_frames(self, sender, frames):
@@ -128,7 +129,7 @@ class Run:
         shares = {position: follower.result[0] for position, follower in enumerate(self.followers) if follower.result}
         code = get_code(PRIME_FIELD, self.group)
         assert len(shares) == self.group.size and code.is_consistent(shares, self.group.degree)
-        assert np.array_equal(code.decode(shares, self.group.degree), self.secrets ** (STEP_COUNT + 1))
+        assert np.array_equal(code.decode(shares, self.group.degree), self.secrets ** (len(self.program.exchanges) + 1))
         assert set(Counter(frame[:4] for frame in self.sent_frames).values()) == {1}
 
 

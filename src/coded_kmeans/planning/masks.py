@@ -16,7 +16,8 @@ from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.mpc.masks.format import MaskFormat, count_leader_slices, fits_mask
 from coded_kmeans.mpc.masks.slicing import MAXIMUM_MASK_UNITS
 from coded_kmeans.mpc.slices.agreement import count_epoch_slices
-from coded_kmeans.planning.sizing import choose_batch_sizes, count_batches
+from coded_kmeans.mpc.slices.leader_runs import MAXIMUM_CONCURRENT_BATCH_COUNT
+from coded_kmeans.planning.sizing import BATCHES_IN_FLIGHT, choose_batch_sizes, count_batches
 
 OBJECTS_PER_BATCH = 30
 """A batch discards half an object on average. More objects would mean more files, and more names in every inventory."""
@@ -31,6 +32,10 @@ LEADER_OBJECTS_PER_BATCH = 3
 """An object of leader masks is one preparation, which needs about 1.4 times the memory of a batch of its size."""
 BATCH_LIMIT_TOLERANCE = 1.1
 """A batch may exceed the job's limit by this factor, so that it fills whole objects of leader masks."""
+RUNS_PER_SITE = 16
+"""A run uses its leader's uplink in bursts, so about this many must share one to fill it (journal/full-uplinks.md)."""
+SEGMENTS_PER_LEADER_BATCH = 16
+"""The fewest. A batch discards the leader masks of half a segment on average."""
 
 
 @dataclass(frozen=True)
@@ -144,10 +149,8 @@ def _plan_leader_masks(plan: MaskPlan, block_count: int) -> MaskPlan | None:
     code, slice_count = mask_format.get_code(group), count_leader_slices(group)
     block_units, period_units = mask_format.count_block_units(parameters.cluster_count), len(code.pivots) * code.period
     slice_units = -(-block_count // slice_count) * block_units
-    object_units = min(
-        max(slice_units // LEADER_OBJECTS_PER_BATCH, MINIMUM_OBJECT_UNITS), slice_units, MAXIMUM_MASK_UNITS
-    )
-    object_units = max(object_units, block_units)
+    object_count = min(max(slice_units // MINIMUM_OBJECT_UNITS, 1), LEADER_OBJECTS_PER_BATCH)
+    object_units = max(min(slice_units // object_count, MAXIMUM_MASK_UNITS), block_units)
     period_count = max(object_units // period_units, 1) if code.period > 1 else -(-object_units // period_units)
     mask_format = replace(mask_format, coordinate_unit_count=period_count * code.period, masks_per_object=1)
     if not mask_format.is_possible(group):
@@ -161,6 +164,21 @@ def _plan_leader_masks(plan: MaskPlan, block_count: int) -> MaskPlan | None:
     )
 
 
+def _limit_leader_batches(cluster: ClusterConfig, layout: ShareLayout, block_count: int, block_limit: int) -> int:
+    """Return a size such that the batches that give each site RUNS_PER_SITE runs fit the memory and the pass.
+
+    The slices keep at least MINIMUM_OBJECT_UNITS. Smaller ones would lose more to their frames' headers.
+    """
+    slice_count = count_leader_slices(layout.group)
+    batch_count = -(-RUNS_PER_SITE * len(cluster.sites) // (cluster.group_count * slice_count))
+    if (batch_count := min(batch_count, MAXIMUM_CONCURRENT_BATCH_COUNT)) <= 1:
+        return block_limit
+    least_limit = slice_count * -(-MINIMUM_OBJECT_UNITS // (layout.parameters.cluster_count - 1))
+    padded_count = block_count + block_count // SEGMENTS_PER_LEADER_BATCH
+    limit = min(block_limit * BATCHES_IN_FLIGHT, padded_count) // batch_count
+    return min(max(limit, least_limit), block_limit)
+
+
 @functools.lru_cache(64)
 def plan_masks(
     cluster: ClusterConfig,
@@ -170,7 +188,10 @@ def plan_masks(
     lane_count: int = 0,
     uses_leader_masks: bool = False,
 ) -> MaskPlan | None:
-    """Return None without `expected_row_count`, for a single cluster, and for scores that leave no guard bit."""
+    """Return None without `expected_row_count`, for a single cluster, and for scores that leave no guard bit.
+
+    A plan of leader masks may have smaller segments than `segment_block_count`, which the job must then use.
+    """
     parameters = layout.parameters
     if (
         parameters.expected_row_count is None
@@ -180,6 +201,9 @@ def plan_masks(
         return None
     block_count = count_expected_blocks(cluster, layout)
     block_count += int(PADDING_FRACTION * block_count)
+    if uses_leader_masks:
+        batch_block_limit = _limit_leader_batches(cluster, layout, block_count, batch_block_limit)
+        segment_block_count = min(segment_block_count, -(-batch_block_limit // SEGMENTS_PER_LEADER_BATCH))
     largest_size = _list_batch_sizes(block_count, segment_block_count, batch_block_limit, lane_count)[-1]
     slicing = plan_batch(layout.group, parameters, largest_size)
     least_count = min(-(-MINIMUM_OBJECT_UNITS // slicing.mask_format.count_units(layout.group)), slicing.slice_count)

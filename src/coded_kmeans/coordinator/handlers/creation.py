@@ -43,6 +43,7 @@ from coded_kmeans.lloyd.parameters import SEEDING_VERSION
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from coded_kmeans.planning.mask_choice import Resources, prefers_leader_masks
+from coded_kmeans.planning.masks import plan_masks
 from coded_kmeans.planning.sizing import choose_batch_block_limit, choose_segment_block_count, count_disk_bytes
 from coded_kmeans.planning.start_memory import check_start_memory
 from coded_kmeans.planning.uplinks import find_worker_rate, limit_lane_count
@@ -144,6 +145,8 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
     uses_leader_masks = await asyncio.to_thread(
         prefers_leader_masks, cluster, ShareLayout(cluster.group, parameters), *sizes, resources
     )
+    if uses_leader_masks and (plan := plan_masks(cluster, layout, *sizes, uses_leader_masks)):
+        segment_block_count = plan.segment_block_count
     return JobRecord(
         job_id=job_id,
         parameters=parameters,

@@ -72,8 +72,10 @@ def plan_stored_slices(
 ) -> Slicing:
     """As `plan_slices`, for slices that use stored masks of `mask_format`."""
     unit_count, mask_unit_count = item_count * item_unit_count, mask_format.count_units(group)
+    if mask_format.serves_one_leader:  # A batch consumes the masks of all leaders, so all sites get equal work.
+        slice_item_count = -(-item_count // count_leader_slices(group))
+        mask_count = -(-slice_item_count * item_unit_count // mask_unit_count)
+        return Slicing(mask_format, -(-item_count // slice_item_count), slice_item_count, mask_count)
     slice_count = _choose_slice_count(group, unit_count, MAXIMUM_STORED_MASKS_PER_SLICE * MAXIMUM_MASK_UNITS)
-    if mask_format.serves_one_leader:  # A batch consumes the masks of all leaders.
-        slice_count = count_leader_slices(group)
     mask_count = -(-(-(-item_count // slice_count) * item_unit_count) // mask_unit_count)
     return _cut_items(group, mask_format, mask_count, item_count, item_unit_count)

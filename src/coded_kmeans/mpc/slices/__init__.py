@@ -19,6 +19,7 @@ that are late, and finally selects one run per slice.
 | `pads` | The layout of an epoch's pads, and each leader's combination of them |
 | `anchors` | The dealing and the check of an epoch |
 | `leader`, `follower` | One run from either side, as state machines without I/O |
+| `standby` | A leader that withholds the frames of surplus followers |
 | `retention` | The values that only a leader holds |
 | `agreement` | The arbiter's state machine |
 | `leader_runs` | Its variants for leader masks |

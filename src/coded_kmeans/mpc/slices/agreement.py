@@ -78,11 +78,6 @@ def count_planned_epochs(group: GroupParameters, slice_count: int, copy_count: i
     return copy_count * -(-slice_count // (copy_count * count_epoch_slices(group)))
 
 
-def _has_capacity(weight: float) -> bool:
-    """RUNS_PER_LEADER runs weigh more than this limit even if all are blocked."""
-    return weight <= RUNS_PER_LEADER - 1
-
-
 class SliceReport(Report, frozen=True):
     """The first report says that the worker has reached the slices."""
 
@@ -138,6 +133,8 @@ class _Run:
 
 class SliceAgreement:
     """The `Agreement` of one batch's slices."""
+
+    runs_per_leader, stagger_fraction = RUNS_PER_LEADER, STAGGER_FRACTION
 
     def __init__(self, group: GroupParameters, first_report: SliceReport, load: LeaderLoad) -> None:
         self._group, self._load = group, load
@@ -291,7 +288,7 @@ class SliceAgreement:
                 if now < run.history[-1][0] + self._timeout_factor * STAGGER_TIMEOUT_SECONDS:
                     steps.append(run.reported_step)
         load.is_starting = (
-            len(steps) >= self._group.size / 2 and statistics.median(steps) < STAGGER_FRACTION * self._step_count
+            len(steps) >= self._group.size / 2 and statistics.median(steps) < self.stagger_fraction * self._step_count
         )
 
     def _measure_speeds(self, now: float) -> None:
@@ -421,13 +418,17 @@ class SliceAgreement:
             )
         ]
 
+    def _has_capacity(self, weight: float) -> bool:
+        """RUNS_PER_LEADER runs weigh more than this limit even if all are blocked."""
+        return weight <= self.runs_per_leader - 1
+
     def _rank_leader(self, position: int, weight: float, site_excess: float) -> float:
         """Return the relative duration of a further run. A slice waits for a full worker rather than use a slow one.
 
         The speed is squared because following takes a fixed part of each link. Idle workers tie, so their sites
         decide, and then `offset`. `site_excess` is the runs per member by which the site exceeds the least loaded one.
         """
-        speed = self._load.pool.get_speed(position) if _has_capacity(weight) else 1.0
+        speed = self._load.pool.get_speed(position) if self._has_capacity(weight) else 1.0
         return (weight + site_excess + 2) / speed**2 if weight or speed < SLOW_SPEED else site_excess
 
     def _choose_leader(self, candidates: int, weights: dict[int, float]) -> int | None:
@@ -444,7 +445,7 @@ class SliceAgreement:
                 (each - load.offset) % self._group.size,
             ),
         )
-        return leader if _has_capacity(weights[leader]) else None
+        return leader if self._has_capacity(weights[leader]) else None
 
     def _start_runs(self, now: float, waiting: list[int], leaders: int) -> dict[int, int]:
         load, size, started = self._load, self._group.size, {}

@@ -12,6 +12,7 @@ from coded_kmeans.mpc.runtime.execution import count_operand_bytes
 from coded_kmeans.mpc.runtime.program import Sharing
 from coded_kmeans.mpc.slices.agreement import count_planned_epochs
 from coded_kmeans.mpc.slices.program import SliceProgram
+from coded_kmeans.mpc.slices.standby import count_deferred_bytes
 
 
 def _list_pad_hops(group: GroupParameters, part: Part) -> list[Hop]:
@@ -29,7 +30,7 @@ def _count_epochs(program: SliceProgram) -> int:
 
 
 def list_hops(program: SliceProgram) -> list[Hop]:
-    """Return one worker's mean messages if each slice has one run, and every follower replies to every step."""
+    """Return one worker's mean messages if each slice has one run, and no follower is silent or on standby."""
     group, hops = program.group, []
     for slot_map in program.pad_layout.row_boundaries:
         epoch_hops = [hop for part in program.pad_layout.list_parts(slot_map) for hop in _list_pad_hops(group, part)]
@@ -48,9 +49,9 @@ def list_hops(program: SliceProgram) -> list[Hop]:
 
 
 def estimate_fixed_bytes(program: SliceProgram, sharings: Sequence[Sharing]) -> int:
-    """Count `sharings` and the planned epochs."""
+    """Count `sharings`, the planned epochs, and the frames that a leader keeps for its standby followers."""
     pad_bytes = _count_epochs(program) * program.pad_layout.count_epoch_bytes()
-    return sum(each.size * each.field.dtype.itemsize for each in sharings) + pad_bytes
+    return sum(each.size * each.field.dtype.itemsize for each in sharings) + pad_bytes + count_deferred_bytes(program)
 
 
 def estimate_slice_memory(program: SliceProgram) -> SliceMemory:

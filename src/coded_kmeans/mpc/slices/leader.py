@@ -150,13 +150,14 @@ class Leader:
     def list_absent_followers(self) -> list[int]:
         return [each for each in self._followers if each not in self._replies[self.step]]
 
-    def choose_seeded_positions(self) -> Points:
-        """Return the T followers that have been silent the longest, and then those that replied last."""
-        replies = self._replies[self.step]
+    def list_latest_followers(self) -> list[int]:
+        """Return the other followers: those that have been silent the longest, and then those that replied last."""
         absent = sorted(self.list_absent_followers(), key=self._replied_steps.__getitem__)
         others = set(self._followers) - {self._position}
-        latest_first = [each for each in (*absent, *reversed(replies)) if each in others]
-        return tuple(sorted(latest_first[: self._group.privacy_threshold]))
+        return [each for each in (*absent, *reversed(self._replies[self.step])) if each in others]
+
+    def choose_seeded_positions(self) -> Points:
+        return tuple(sorted(self.list_latest_followers()[: self._group.privacy_threshold]))
 
     def advance(self, messages: Sequence[Payload], seeded_positions: Points) -> list[Frames]:
         """Return the frames that carry the `messages` of the current step, and request the next."""

@@ -5,11 +5,15 @@ from collections.abc import Sequence
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
 from coded_kmeans.mpc.runtime.messages import Decision, build_mask, iterate_mask
-from coded_kmeans.mpc.slices.agreement import SliceAgreement, SliceReport, _has_capacity, _Run
+from coded_kmeans.mpc.slices.agreement import SliceAgreement, SliceReport, _Run
 from coded_kmeans.mpc.slices.messages import RunSchedule, RunSelection
 
+MAXIMUM_CONCURRENT_BATCH_COUNT = 8
+"""With few workers per site, it takes this many to fill an uplink (journal/full-uplinks.md)."""
 MAXIMUM_STALL_FRACTION = 0.75
 """Of the attempt's stall timeout. A preparation then ends without the runs that are still unfinished."""
+PAUSED_LEADER_SECONDS = 40.0
+"""A busy group waits this long for a silent leader. It is below the attempt's timeout for silent members."""
 
 
 class SingleEpochReport(SliceReport, frozen=True):
@@ -25,8 +29,17 @@ class OwnSliceReport(SliceReport, frozen=True):
 class SingleEpochAgreement(SliceAgreement):
     """Of a batch that uses leader masks. Once all workers have led, an overdue slice waits for its earlier runs."""
 
+    runs_per_leader, stagger_fraction = MAXIMUM_CONCURRENT_BATCH_COUNT, 0.5 / MAXIMUM_CONCURRENT_BATCH_COUNT
+
     def _open_epoch(self, waiting: list[int], leaders: int, running: int) -> dict[int, tuple[int, ...]]:
         return {} if self._free_leaders else super()._open_epoch([], leaders, running)
+
+    def _is_overdue(self, run: _Run, now: float, is_idle: bool, median_seconds: float) -> bool:
+        """Pauses must not consume the spare leaders. A lost site would then cause a repetition of the whole batch."""
+        is_paused = run.is_active and (self._load.live & ~self._load.timely) >> run.leader & 1
+        if is_paused and not is_idle:
+            return now >= run.history[-1][0] + PAUSED_LEADER_SECONDS
+        return super()._is_overdue(run, now, is_idle, median_seconds)
 
 
 class OwnSliceAgreement(SingleEpochAgreement):
@@ -55,7 +68,7 @@ class OwnSliceAgreement(SingleEpochAgreement):
         weights, unstarted = load.pool.add_run_weights(load.lane), workers & self._free_leaders[0]
         load.awaited_leaders = 0
         for leader in iterate_mask(unstarted & self._input_holders):
-            if _has_capacity(weights[leader]):
+            if self._has_capacity(weights[leader]):
                 self._free_leaders[0] ^= 1 << leader
                 self._runs[leader] = _Run(leader, leader, [(now, 0)])
                 self._slices[leader].append(self._runs[leader])

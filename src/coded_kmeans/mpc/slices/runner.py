@@ -21,12 +21,13 @@ from coded_kmeans.mpc.slices.agreement import SliceReport
 from coded_kmeans.mpc.slices.anchors import Epoch
 from coded_kmeans.mpc.slices.estimates import estimate_fixed_bytes, estimate_slice_memory, list_hops
 from coded_kmeans.mpc.slices.follower import Follower
-from coded_kmeans.mpc.slices.leader import Leader, deal_answers
+from coded_kmeans.mpc.slices.leader import deal_answers
 from coded_kmeans.mpc.slices.leader_runs import OwnSliceReport, SingleEpochReport
 from coded_kmeans.mpc.slices.messages import HEADER, REPLY, REQUEST, SEEDS, SHARES, Frames, RunSchedule, RunSelection
 from coded_kmeans.mpc.slices.pads import PadTable
 from coded_kmeans.mpc.slices.program import Load, SliceProgram
 from coded_kmeans.mpc.slices.retention import LeaderMemory, RetainedArray
+from coded_kmeans.mpc.slices.standby import StandbyLeader
 
 PAD_STAGE = "slices"
 LEADER_THREAD_DIVISOR = 16
@@ -98,7 +99,7 @@ class _Runner:
         self._arrivals = Counter[int]()
         """The `StepOrder.frame_count` of each run's latest frame."""
         self._has_work = asyncio.Event()
-        self._leaders: dict[int, tuple[Leader, asyncio.Event]] = {}
+        self._leaders: dict[int, tuple[StandbyLeader, asyncio.Event]] = {}
         self._leader_tasks: dict[int, asyncio.Task[None]] = {}
         self._tasks: list[asyncio.Task[None]] = []
         self._received_deals: dict[int, bytes] = {}
@@ -128,7 +129,7 @@ class _Runner:
         session, self._shares = self._session, dict(zip(self._inputs.sources, arrays, strict=True))
         session.step_order.heaps.append(self._heap)
         self._tasks.append(session.start_background_task(self._serve_followers()))
-        self._tasks.append(session.start_background_task(self._report_blocked_runs()))
+        self._tasks.append(session.start_background_task(self._watch_blocked_runs()))
         session.watch_frames(self._step, self._receive_frame)
         self._report(is_urgent=True)
         while isinstance(decision := await session.receive_decision(self._step.number), RunSchedule):
@@ -192,10 +193,13 @@ class _Runner:
         )
         self._session.channel.report(report, is_urgent)
 
-    async def _report_blocked_runs(self) -> None:
+    async def _watch_blocked_runs(self) -> None:
         while True:
             steps = {run_id: leader.step for run_id, (leader, _) in self._leaders.items()}
             await self._session.channel.sleep(BLOCKED_RUN_SECONDS)
+            for run_id, (leader, _) in self._leaders.items():
+                for frames in leader.activate_followers():
+                    self._send_frames(run_id, frames)
             silent_followers = build_mask(
                 position
                 for run_id, (leader, _) in self._leaders.items()
@@ -278,7 +282,7 @@ class _Runner:
 
     async def _lead_run(self, run_id: int) -> None:
         session, exchanges = self._session, self._program.exchanges
-        leader, has_quorum = self._leaders[run_id] = Leader(session.group, session.position, exchanges), asyncio.Event()
+        leader, has_quorum = self._leaders[run_id] = StandbyLeader(self._program, session.position), asyncio.Event()
         leader.remove_followers(session.departed_positions)
         self._send_frames(run_id, leader.start())
         memory = LeaderMemory(session, self._inputs.load_retained(self._shares or {}))
