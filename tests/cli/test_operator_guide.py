@@ -43,6 +43,7 @@ def test_guide_runs_as_written(runner, network, tmp_path):
 
     sections, shell = parse_sections(ROOT / "docs/operator-guide.md"), Shell(tmp_path, NETWORK=network)
     del sections["Upgrade"]  # It installs a package, so tests/upgrade/test_procedure.py runs it in its own environment.
+    change_script = sections.pop("Change the hosts or thresholds")
     *scripts, last_script = sections.values()
     assert re.findall(r"coded-kmeans job create [^)\n]*", "".join(scripts)) == [read_timer_command()] * 2
     output = shell.run_script("".join(scripts))
@@ -91,6 +92,16 @@ def test_guide_runs_as_written(runner, network, tmp_path):
     for index in (3, 4):
         LocalCluster(tmp_path / f"hosts/{network}.{index}").stop()
     wait_until(lambda: fetch_page("/health") == (503, "groups [0] have fewer than 5 responsive workers\n"))
+    for index in (3, 4):
+        LocalCluster(tmp_path / f"hosts/{network}.{index}").start()
+    output = shell.run_script(change_script)
+    for pattern in ("worker 10 +joins", "worker 0 +retires", "fault threshold +1 becomes 2", "worker 10 +moves"):
+        assert re.search(pattern, output), pattern
+    status = runner.read_json("cluster", "status", *ADMIN)
+    assert (status["fault_threshold"], len(status["ready_workers"]), len(status["revocation_ids"])) == (2, 9, 5)
+    assert {path.name for path in tmp_path.glob("cluster/**/*.key")} == {"ca.key", "admin.key", "monitor.key"}
+    wait_until(lambda: LocalCluster(tmp_path / f"hosts/{network}.3").get_processes()["workers"] == [])
+    assert not list(tmp_path.glob(f"hosts/{network}.3/workers/*/data/*/labels-*"))
     shell.run_script(last_script)
     runner.assert_no_leftovers()
     for name in ("prometheus.yml", "alerts.yml"):

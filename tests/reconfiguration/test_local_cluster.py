@@ -3,12 +3,14 @@
 import shutil
 
 import numpy as np
+import psutil
 
 from coded_kmeans import Client
 from coded_kmeans.cluster.directory import initialize_cluster
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.cluster.readiness import wait_until_ready
-from tests.cli.support import CommandRunner, assign_rows, compute_centers, write_inputs
+from tests.cli.support import CommandRunner, assign_rows, compute_centers, wait_until, write_inputs
+from tests.faults.patches import install_patches
 from tests.support.configuration import read_files
 
 
@@ -57,14 +59,25 @@ class RunningCluster:
         np.testing.assert_array_equal(result.labels_, assign_rows(self.rows["a"], centers))
 
 
-def test_spare_joins_during_a_job_and_replaces_a_member(tmp_path):
+def test_spare_joins_during_a_job_and_replaces_a_member(tmp_path, monkeypatch):
+    def list_engines():
+        return [psutil.Process(each.pid).children() for each in cluster.launcher.get_processes()["workers"][1:4]]
+
+    install_patches(monkeypatch, ("use_engines",))
     with RunningCluster(tmp_path, worker_count=4, privacy_threshold=1, fault_threshold=1) as cluster:
+        cluster.finish_job(cluster.create_job())
+        wait_until(lambda: all(list_engines()))
+        engines = list_engines()
         job_id, files = cluster.create_job(), read_files(cluster.directory, "*.toml")
         assert "worker 4  joins at" in cluster.reconfigure("--workers", 5, "--dry-run")
         assert read_files(cluster.directory, "*.toml") == files
         assert cluster.reconfigure("--workers", 5).endswith("Configuration 1 is in effect\n")
         assert cluster.admin.replace_worker(0).groups == ((4, 1, 2, 3),)
+        wait_until(lambda: list(cluster.directory.glob(f"workers/4/data/{job_id}/rows-*")))
+        psutil.Process(cluster.launcher.get_processes()["workers"][1].pid).suspend()  # Each quorum needs worker 4.
         cluster.finish_job(job_id)
+        assert list_engines() == engines
+        psutil.Process(cluster.launcher.get_processes()["workers"][1].pid).resume()
         assert "worker 0  retires" in cluster.reconfigure("--workers", 4)
         assert "no difference" in cluster.reconfigure("--workers", 4)
         status = cluster.admin.get_cluster_status()
@@ -79,13 +92,42 @@ def test_spare_joins_during_a_job_and_replaces_a_member(tmp_path):
         assert {each.details["configuration_number"] for each in entries} == {1, 2}
 
 
-def test_groups_change_after_a_cancelled_job(tmp_path):
+def test_waiting_bank_follows_a_change_of_the_groups_after_a_cancelled_job(tmp_path):
     with RunningCluster(tmp_path, worker_count=4, privacy_threshold=1, fault_threshold=1) as cluster:
-        job_id = cluster.create_job()
+        job_id, job_file = cluster.create_job(), tmp_path / "job.toml"
         arguments = "cluster", "reconfigure", cluster.directory, "--workers", 7, "--fault-threshold", 2
-        with cluster.runner.start_command(*arguments) as process:
+        bank_arguments = "participate", "nightly", "a.npy", "--output-directory", "result", "--timeout", 240
+        with (
+            cluster.runner.start_command(*bank_arguments, "--profile", cluster.holder_profile) as bank,
+            cluster.runner.start_command(*arguments) as process,
+        ):
             assert any(f"Waiting for the end of jobs {job_id}" in line for line in process.stderr)
             cluster.admin.cancel_job(job_id)
             assert process.wait(120) == 0, process.stderr.read()
-        assert cluster.admin.get_cluster_status().fault_threshold == 2
-        cluster.finish_job(cluster.create_job())
+            assert cluster.admin.get_cluster_status().fault_threshold == 2
+            job_file.write_text(f'name = "nightly"\n{job_file.read_text()}')
+            job_id = cluster.admin.create_job(job_file)
+            wait_until(lambda: cluster.admin.get_status(job_id).row_count)
+            cluster.finish_job(job_id)
+            assert bank.wait(120) == 0, bank.stderr.read()
+
+
+def test_lower_threshold_needs_every_holder_also_for_retained_results(tmp_path):
+    with RunningCluster(tmp_path, worker_count=6, privacy_threshold=2, fault_threshold=1) as cluster:
+        job_id, consents = cluster.finish_job(cluster.create_job()), tmp_path / "consents"
+        options = "--privacy-threshold", 1, "--consent", consents
+        consents.mkdir()
+        for profile, missing in ((cluster.directory / "profiles/b.toml", "a, b"), (cluster.holder_profile, "a")):
+            with cluster.runner.start_command("cluster", "reconfigure", cluster.directory, *options) as process:
+                assert f"needs the consent of holders {missing};" in process.communicate()[1]
+            consent = cluster.runner.run_command("cluster", "consent", "--privacy-threshold", 1, "--profile", profile)
+            (consents / profile.stem).write_text(consent)
+        assert cluster.admin.get_cluster_status().configuration_number == 0
+        snapshot_arguments = "snapshot", "--config", cluster.directory / "coordinators/0/config.toml"
+        cluster.runner.run_command("metadata", "backup", *snapshot_arguments)
+        cluster.reconfigure(*options)
+        cluster.launcher.stop()
+        cluster.runner.run_command("metadata", "restore", *snapshot_arguments)
+        cluster.start()
+        assert cluster.holder.get_cluster_status().privacy_threshold == 1
+        cluster.assert_result(job_id)

@@ -139,8 +139,8 @@ def test_each_step_waits_for_its_condition(cluster):
     added, targeted, applied, _ = list_configurations(request, cluster)
     for configuration, changes, expected in (
         (added, {"stored_workers": range(2, 10)}, "workers [0, 1] to store configuration 1"),
-        (added, {"usable_workers": range(9)}, "workers [9] to run with writable disks"),
-        (added, {"usable_workers": range(2, 10)}, "workers [0, 1] to run with writable disks"),
+        (added, {"usable_workers": range(9)}, "workers [9] to run with writable disks, on 10.0.0.4"),
+        (added, {"usable_workers": range(2, 10)}, "workers [0, 1] to run with writable disks, on 10.0.0.0"),
         (added, {"active_job_ids": ("x",)}, "the end of jobs x"),
         (targeted, {"active_job_ids": ("x",)}, "the end of jobs x"),
         (targeted, {"untransferred_job_ids": ("x",)}, "the transfer of the results of jobs x"),

@@ -67,6 +67,8 @@ class ClusterStatus(Message, frozen=True):
     sites: tuple[SiteStatus, ...] = ()
     """Only administrators receive them."""
     configuration_number: int = 0
+    is_changing_groups: bool = False
+    """Whether a `cluster reconfigure` is unfinished, so that no job starts."""
 
     @property
     def worker_indexes(self) -> set[int]:

@@ -50,6 +50,9 @@ def print_cluster_status(profile: Path, timeout_seconds: float | None, as_json: 
         for (name, workers), margin in zip(named_groups, (*status.quorum_margins, None), strict=True)
     ]
     print_table([GROUP_HEADER, *rows])
+    if status.configuration_number:
+        note = ": no job starts until `cluster reconfigure` has finished" if status.is_changing_groups else ""
+        print(f"\nConfiguration {status.configuration_number}{note}")
     if len(status.sites) > 1:
         print()
         print_table([SITE_HEADER, *map(_format_site, status.sites)])

@@ -30,6 +30,8 @@ from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 
 POLL_SECONDS, MAXIMUM_POLL_SECONDS = 0.05, 1.0
+REPORT_SECONDS = 1.0
+"""The least interval between two reports of what one step waits for."""
 MAXIMUM_REVOCATION_COUNT = 1024
 """Of one request."""
 COPY_GRACE_SECONDS = 1.0
@@ -148,6 +150,7 @@ class Reconfiguration:
         workers = {index: WorkerCall(session.get_worker(index)) for index in worker_indexes}
         coordinators = {index: WorkerCall(session.coordinators[index]) for index in coordinator_indexes}
         calls, delay_seconds = [*workers.values(), *coordinators.values()], POLL_SECONDS
+        loop, reported_reason, report_time = asyncio.get_running_loop(), "", 0.0
         async with TaskScope() as scope:
             for call in calls:
                 scope.start_task(call.run(request, scope.notify_waiters))
@@ -159,9 +162,10 @@ class Reconfiguration:
                     step = Waiting(f"a coordinator: {error}")
                 if not isinstance(step, Waiting):
                     return step
-                if step.reason != self.waiting_reason:
-                    self.waiting_reason = step.reason
+                self.waiting_reason = step.reason
+                if step.reason != reported_reason and loop.time() >= report_time:
                     self.report(f"Waiting for {step.reason}")
+                    reported_reason, report_time = step.reason, loop.time() + REPORT_SECONDS
                 await asyncio.sleep(delay_seconds := min(1.2 * delay_seconds, MAXIMUM_POLL_SECONDS))
         return cluster
 

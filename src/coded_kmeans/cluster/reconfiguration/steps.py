@@ -16,9 +16,10 @@ from typing import NamedTuple
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.reconfiguration_requests import ReconfigurationStatus
 from coded_kmeans.api.shapes import Shape
+from coded_kmeans.cluster.addresses import get_host
 from coded_kmeans.cluster.reconfiguration.plan import ChangePlan
 
-LISTED_JOB_COUNT = 5
+LISTED_NAME_COUNT = 5
 
 
 class Waiting(NamedTuple):
@@ -26,9 +27,9 @@ class Waiting(NamedTuple):
     """Completes "Waiting for"."""
 
 
-def _format_jobs(job_ids: Sequence[str]) -> str:
-    omitted_count = len(job_ids) - LISTED_JOB_COUNT
-    return ", ".join(job_ids[:LISTED_JOB_COUNT]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
+def _format_names(names: Sequence[str]) -> str:
+    omitted_count = len(names) - LISTED_NAME_COUNT
+    return ", ".join(names[:LISTED_NAME_COUNT]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
 
 
 def _list_missing_members(groups: Sequence[Sequence[int]], fault_threshold: int, workers: Collection[int]) -> list[int]:
@@ -38,19 +39,20 @@ def _list_missing_members(groups: Sequence[Sequence[int]], fault_threshold: int,
 
 
 def _wait_for_jobs(status: ReconfigurationStatus) -> Waiting | None:
-    return Waiting(f"the end of jobs {_format_jobs(status.active_job_ids)}") if status.active_job_ids else None
+    return Waiting(f"the end of jobs {_format_names(status.active_job_ids)}") if status.active_job_ids else None
 
 
-def _wait_for_members(target: Shape, status: ReconfigurationStatus) -> Waiting | None:
+def _wait_for_members(cluster: ClusterConfig, target: Shape, status: ReconfigurationStatus) -> Waiting | None:
     """A host that was never started must not use up the fault threshold of its first group."""
     missing = set(target.members).difference(status.usable_workers, *status.groups)
     missing.update(_list_missing_members(target.groups, target.fault_threshold, status.usable_workers))
-    return Waiting(f"workers {sorted(missing)} to run with writable disks") if missing else None
+    hosts = _format_names(sorted({get_host(cluster.worker_addresses[index]) for index in missing}))
+    return Waiting(f"workers {sorted(missing)} to run with writable disks, on {hosts}") if missing else None
 
 
 def _wait_for_transfer(status: ReconfigurationStatus) -> Waiting | None:
     if status.untransferred_job_ids:
-        return Waiting(f"the transfer of the results of jobs {_format_jobs(status.untransferred_job_ids)}")
+        return Waiting(f"the transfer of the results of jobs {_format_names(status.untransferred_job_ids)}")
     if status.incomplete_groups:
         return Waiting(f"the new groups {list(status.incomplete_groups)} to store the records and the audit log")
     return None
@@ -71,7 +73,7 @@ def choose_step(
     if cluster.target_shape:
         return _wait_for_jobs(status) or _wait_for_transfer(status) or cluster.apply_target()
     if target := plan.target:
-        return _wait_for_members(target, status) or _wait_for_jobs(status) or cluster.set_target(target)
+        return _wait_for_members(cluster, target, status) or _wait_for_jobs(status) or cluster.set_target(target)
     if status.obsolete_object_count:
         return Waiting("the workers to delete the shares of the earlier groups")
     if not (plan.leaving_workers or plan.leaving_coordinators):

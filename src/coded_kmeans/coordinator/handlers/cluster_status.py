@@ -35,6 +35,7 @@ def get_brief_status(context: Context) -> ClusterStatus:
         group_count=cluster.group_count,
         revocation_ids=tuple(context.view.revocation_ids),
         configuration_number=cluster.configuration_number,
+        is_changing_groups=cluster.target_shape is not None,
     )
 
 

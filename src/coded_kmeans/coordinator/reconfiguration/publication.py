@@ -8,17 +8,17 @@ from coded_kmeans.api.records import JobRecord
 from coded_kmeans.api.signed_configuration import encode_configuration
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.audit import create_entry
-from coded_kmeans.coordinator.state.catalog import CONFIGURATION_KEY, StoredConfiguration
+from coded_kmeans.coordinator.state.catalog import CONFIGURATION_KEY
 from coded_kmeans.errors import RefusedError, UnavailableError
 
 
 async def publish_configuration(context: Context) -> None:
     """Write this coordinator's configuration if the store has an earlier one, as after a change or a restore."""
     cluster, view = context.cluster, context.view
-    if view.configuration_number < cluster.configuration_number and view.is_reconciled:
+    if view.is_reconciled and not view.has_configuration:
         names = "configuration_number", "privacy_threshold", "fault_threshold", "group_size", "group_count"
         entry = create_entry(context, None, "reconfigure", **{name: getattr(cluster, name) for name in names})
-        record = StoredConfiguration(cluster.configuration_number, encode_configuration(cluster))
+        record = encode_configuration(cluster)
         await context.catalog.write(
             {CONFIGURATION_KEY: view.configuration_revision}, {CONFIGURATION_KEY: record, **entry}
         )

@@ -47,7 +47,7 @@ def _list_incomplete_groups(context: Context, table: RecordTable) -> tuple[int, 
 def get_reconfiguration_status(context: Context, table: RecordTable) -> ReconfigurationStatus:
     """The view must be refreshed, and agree with the records of a quorum."""
     cluster, view, registry = context.cluster, context.view, context.registry
-    if view.configuration_number != cluster.configuration_number:
+    if not view.has_configuration:
         raise UnavailableError(f"the metadata store does not have configuration {cluster.configuration_number} yet")
     responsive = set(registry.get_responsive_workers(cluster.worker_indexes)) - set(context.suspects.excluded_workers)
     return ReconfigurationStatus(

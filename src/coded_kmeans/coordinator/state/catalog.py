@@ -33,7 +33,7 @@ RECONCILER_KEY = "reconciler"
 """The index of the coordinator that is reconciling, under a lease."""
 PLACEMENT_KEY = "placement"
 CONFIGURATION_KEY = "configuration"
-"""Absent under configuration 0."""
+"""The result of `encode_configuration`. Absent under configuration 0."""
 CREATION_KEY = "creation"
 """The time of the latest creation of a job. Every creation writes it, so its revision covers the set of names."""
 AUDIT_PREFIX = "audit/"
@@ -131,11 +131,6 @@ class BatchCopy(msgspec.Struct, frozen=True):
     @property
     def object_names(self) -> tuple[str, ...]:
         return (self.object_name, *dict(self.further_parts))
-
-
-class StoredConfiguration(msgspec.Struct, frozen=True):
-    number: int
-    signed: bytes
 
 
 class Placement(msgspec.Struct, frozen=True):

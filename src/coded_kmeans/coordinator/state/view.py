@@ -11,7 +11,8 @@ import msgspec
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.configuration import ConfigurationError
-from coded_kmeans.api.records import JobRecord, decode_record
+from coded_kmeans.api.records import JobRecord, decode_record, encode_record
+from coded_kmeans.api.signed_configuration import decode_configuration, encode_configuration
 from coded_kmeans.coordinator.state.catalog import (
     CONFIGURATION_KEY,
     COORDINATOR_PREFIX,
@@ -29,13 +30,12 @@ from coded_kmeans.coordinator.state.catalog import (
     CoordinatorRecord,
     Generation,
     Placement,
-    StoredConfiguration,
     TaskKey,
 )
 from coded_kmeans.coordinator.state.job_loader import JobLoader, MissingRangeError, Snapshot, predict_ranges
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.waiting import ChangeSignal
-from coded_kmeans.errors import UnavailableError
+from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.metadata.interface import Entry, KeyRange
 from coded_kmeans.net.peer_certificates import PeerCertificates
 
@@ -79,8 +79,9 @@ class MetadataView:
         self._version_entry: Entry | None = None
         self.placement = Placement.create_initial(cluster)
         self.generation, self.generation_revision = Generation(), 0
-        self.configuration_number = self.configuration_revision = 0
-        """Of the store's configuration, which is never later than this coordinator's."""
+        self._configuration_value = encode_record(encode_configuration(cluster))
+        self.has_configuration, self.configuration_revision = False, 0
+        """Whether the store has this coordinator's configuration, and the revision of the one that it has."""
         self.on_later_configuration: Callable[[bytes], None] = lambda signed: None
         self.reset_count = 0
         """The number of times that the store has lost writes or begun a generation."""
@@ -243,15 +244,15 @@ class MetadataView:
         return snapshot
 
     def _check_configuration(self, snapshot: Snapshot) -> None:
-        """Raise UnavailableError if the store has a later configuration. A damaged record is written again."""
-        entry, number = snapshot.get_entry(CONFIGURATION_KEY), 0
-        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, ConfigurationError):
-            stored = decode_record(entry.value, StoredConfiguration) if entry else StoredConfiguration(0, b"")
-            if stored.number > self._cluster.configuration_number:
-                self.on_later_configuration(stored.signed)
-                raise UnavailableError(f"the coordinator is adopting configuration {stored.number}")
-            number = stored.number
-        self.configuration_number, self.configuration_revision = number, entry.revision if entry else 0
+        """Raise UnavailableError if the store has a later configuration. A damaged one is written again."""
+        entry = snapshot.get_entry(CONFIGURATION_KEY)
+        is_own = entry is not None and entry.value == self._configuration_value
+        if entry and not is_own and (signed := _decode_later_configuration(entry.value, self._cluster)):
+            with contextlib.suppress(ConfigurationError):
+                self.on_later_configuration(signed)
+                raise UnavailableError("the coordinator is adopting the metadata store's configuration")
+        self.has_configuration = is_own or not self._cluster.configuration_number
+        self.configuration_revision = entry.revision if entry else 0
 
     def _load_entry(
         self, loader: JobLoader, entry: Entry, cached: dict[str, JobProgress], ranges: set[KeyRange]
@@ -289,6 +290,14 @@ class MetadataView:
         self.placement = placement.apply_configuration(self._cluster)
         self.version = self.audit_version = self._highest_version
         self.changed.notify()
+
+
+def _decode_later_configuration(value: bytes, cluster: ClusterConfig) -> bytes | None:
+    """Return the signed configuration in `value`, unless it is malformed or not later than `cluster`."""
+    with contextlib.suppress(msgspec.DecodeError, CodedKMeansError):
+        signed = decode_record(value, bytes)
+        return signed if decode_configuration(signed).configuration_number > cluster.configuration_number else None
+    return None
 
 
 def _decode_generation(snapshot: Snapshot) -> tuple[Generation, int]:

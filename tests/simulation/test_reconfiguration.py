@@ -1,0 +1,202 @@
+"""Changes of the configuration while processes fail, and the metadata store loses writes."""
+
+import contextlib
+from random import Random
+from unittest import mock
+
+import pytest
+
+from coded_kmeans.coordinator.state.catalog import CONFIGURATION_KEY
+from coded_kmeans.errors import NotFoundError, RefusedError, UnavailableError
+from tests.simulation.reconfiguration import start_reconfigurable_cluster
+
+CHANGES = (
+    {"worker_count": 12, "fault_threshold": 1, "group_count": 2},
+    {"worker_count": 9, "fault_threshold": 2},
+    {"worker_count": 13, "privacy_threshold": 2, "fault_threshold": 1, "group_size": 6},
+    {"worker_count": 7},
+)
+FAULT_COUNT = 12
+
+
+@contextlib.contextmanager
+def pause_machine(machine):
+    (loop := machine.loop).pause()
+    yield
+    loop.resume()
+
+
+def complete_change(cluster, command):
+    cluster.run_until(command.task.done)
+    assert cluster.signed.target_shape is None
+
+
+class History:
+    """Each change has one worker that loses its disk, with the configuration on it."""
+
+    def __init__(self, cluster, random):
+        self._cluster, self._random, self._snapshots = cluster, random, [cluster.empty_store]
+        self.kept_ids, self.deleted_ids = [], []
+
+    def run_job(self):
+        job_id = self._cluster.create_job("ab", iteration_count=2)
+        self._snapshots.append(self._cluster.save_store())
+        self._cluster.finish_job(job_id, "ab")
+        self.kept_ids.append(job_id)
+
+    @contextlib.contextmanager
+    def _wipe_worker(self, index):
+        cluster = self._cluster
+        with cluster.stop_machines([cluster.workers[index]]):
+            cluster.disks[index].wipe()
+            if index < len(cluster.config.worker_addresses):
+                cluster.stored.pop(cluster.workers[index].identity, None)
+        yield
+
+    @contextlib.contextmanager
+    def _lose_writes(self):
+        self._cluster.load_store(self._random.choice(self._snapshots))
+        yield
+
+    def _choose_fault(self, command, lossy_index):
+        cluster, random = self._cluster, self._random
+        coordinator, workers = (
+            random.choice(cluster.coordinators),
+            random.sample(cluster.workers, random.choice([1, 1, 3])),
+        )
+        faults = [
+            lambda: cluster.stop_machines(workers),
+            lambda: cluster.stop_machines([coordinator]),
+            lambda: cluster.stop_machines([command]),
+            lambda: cluster.block_links(workers, [coordinator]),
+            lambda: pause_machine(coordinator),
+            lambda: pause_machine(workers[0]),
+            lambda: self._wipe_worker(lossy_index),
+            self._lose_writes,
+            self._lose_writes,
+        ]
+        return random.choice(faults)()
+
+    def _delete_job(self):
+        job_id = self.kept_ids.pop(0)
+        with contextlib.suppress(UnavailableError):
+            self._cluster.call("admin", "delete_job", job_id)
+            self.deleted_ids.append(job_id)
+
+    def change_configuration(self, options):
+        cluster, random = self._cluster, self._random
+        command, lossy_index = cluster.start_command(**options), random.choice(cluster.signed.shape.members)
+        for _ in range(FAULT_COUNT):
+            number, deadline = cluster.signed.configuration_number, cluster.scheduler.now + random.expovariate(0.5)
+            cluster.run_until(
+                lambda number=number, deadline=deadline: (
+                    cluster.signed.configuration_number > number or cluster.scheduler.now > deadline
+                )
+            )
+            self._snapshots.append(cluster.save_store())
+            with self._choose_fault(command, lossy_index):
+                if len(self.kept_ids) > 1 and random.random() < 0.1:
+                    self._delete_job()
+                cluster.advance_time(random.choice([0.01, 0.3, 2, 8]))
+        complete_change(cluster, command)
+
+    def check_jobs(self):
+        cluster = self._cluster
+        cluster.advance_time(20)
+        for job_id in self.kept_ids:
+            cluster.assert_result(job_id, "ab")
+        for job_id in self.deleted_ids:
+            with pytest.raises(NotFoundError):
+                cluster.get_status(job_id)
+        entries = cluster.call("admin", "list_audit_entries")
+        assert {each.job_id for each in entries if each.action == "succeed"} >= {*self.kept_ids, *self.deleted_ids}
+
+
+def run_history(seed):
+    with start_reconfigurable_cluster(seed, coordinator_count=2) as cluster:
+        history = History(cluster, random := Random(seed))
+        history.run_job()
+        for options in random.sample(CHANGES, 2):
+            history.run_job()
+            history.change_configuration(options)
+            history.check_jobs()
+        history.run_job()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_results_deletions_and_audit_entries_survive_faults_during_changes(seed):
+    run_history(seed)
+
+
+def test_new_workers_alone_recover_everything_without_the_store():
+    """All old members, one new member and the store are lost as soon as the command has signed the new shape."""
+    with start_reconfigurable_cluster(0, group_size=4) as cluster:
+        history = History(cluster, Random(0))
+        for _ in range(2):
+            history.run_job()
+        history._delete_job()
+        with mock_members(range(4, 10)):
+            command = cluster.start_command(worker_count=10, group_size=6)
+            cluster.run_until(lambda: cluster.signed.shape_number)
+        for machine in (*cluster.workers[:4], cluster.workers[9]):
+            machine.kill()
+        cluster.load_store(cluster.empty_store)
+        cluster.advance_time(5)
+        history.check_jobs()
+        assert command.task.done()
+
+
+def mock_members(indexes):
+    return mock.patch("coded_kmeans.cluster.reconfiguration.plan._assign_target", return_value=([list(indexes)], []))
+
+
+def test_coordinator_that_missed_a_change_creates_no_job_in_the_old_groups():
+    with start_reconfigurable_cluster(0, coordinator_count=2) as cluster:
+        History(cluster, Random(0)).run_job()
+        stale, current = cluster.coordinators
+        with cluster.stop_machines([stale]):
+            complete_change(cluster, cluster.start_command(worker_count=9, fault_threshold=2))
+            current.kill()
+            cluster.load_store(cluster.empty_store)
+        assert stale.identity not in cluster.stored
+        cluster.advance_time(10)
+        job_id = cluster.create_job()
+        assert cluster.read_job(job_id).configuration_number == cluster.signed.configuration_number == 3
+        cluster.finish_job(job_id, "a")
+
+
+def test_jobs_wait_during_a_change_and_a_cancelled_one_keeps_only_its_results():
+    with start_reconfigurable_cluster(0, spare_count=3) as cluster:
+        cluster.call("admin", "seal_job", job_id := cluster.create_job(iteration_count=50))
+        cluster.run_until(lambda: cluster.read_job(job_id).committed_iteration)
+        command = cluster.start_command(fault_threshold=2)
+        cluster.run_until(lambda: f"Waiting for the end of jobs {job_id}" in cluster.messages)
+        cluster.call("admin", "cancel_job", job_id)
+        expected = cluster.call("a", "download", job_id)
+        cluster.run_until(lambda: cluster.stored.get(cluster.coordinators[0].identity))
+        with cluster.stop_machines([command]):
+            for request in (cluster.create_job, lambda: cluster.call("admin", "retry_job", job_id)):
+                with pytest.raises(UnavailableError, match="no job starts under configuration 1"):
+                    request()
+        complete_change(cluster, command)
+        with pytest.raises(RefusedError, match="its rows were deleted"):
+            cluster.call("admin", "retry_job", job_id)
+        assert cluster.call("a", "download", job_id).labels_.tolist() == expected.labels_.tolist()
+        assert cluster.count_copies("/rows-") == 0
+
+
+def test_added_spare_leaves_the_stored_masks_and_a_damaged_copy_in_the_store_is_rewritten():
+    def list_masks():
+        return [{name for name in disk.objects if "/mask-" in name} for disk in cluster.disks[:6]]
+
+    with start_reconfigurable_cluster(0) as cluster:
+        job_id = cluster.create_job(expected_row_count=100)
+        cluster.advance_time(30)
+        masks = list_masks()
+        complete_change(cluster, cluster.start_command(worker_count=7))
+        assert all(masks) and list_masks() == masks
+        entries = cluster.database.entries
+        expected = entries[CONFIGURATION_KEY].value
+        entries[CONFIGURATION_KEY] = entries[CONFIGURATION_KEY]._replace(value=expected[:-5])
+        cluster.finish_job(job_id, "a")
+        assert entries[CONFIGURATION_KEY].value == expected
