@@ -10,11 +10,12 @@ import json
 import math
 import sys
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
 from tests.faults.history import decode_array, read_history
+from tests.faults.start_model import JobState, StartModel
 
 PROMISES = {
     1: "acknowledged uploads are kept unless withdrawn, and each upload is wholly in or wholly out",
@@ -60,7 +61,7 @@ class Report:
 
 
 def quantize_values(values, job):
-    step = (job["upper_bounds"] - job["lower_bounds"]) / (2 ** job["precision_bits"] - 1)
+    step = np.max(np.subtract(job["upper_bounds"], job["lower_bounds"])) / (2 ** job["precision_bits"] - 1)
     return np.rint((np.asarray(values, np.float64) - job["lower_bounds"]) / step).astype(np.int64)
 
 
@@ -168,7 +169,8 @@ class JobChecker:
     def _list_included_holders(self):
         return sorted({holder for holder, _, _ in self._included})
 
-    def check_job(self):
+    def check_job(self, final_states):
+        """`final_states` has the JobState of each earlier job by its id, and gains that of this one."""
         for status in select_operations(self._operations, "get_status", "refused"):
             self._check(2, False, f"the job vanished: {status.error}", status)
         for seal in select_operations(self._operations, "seal_job", "refused"):
@@ -187,7 +189,7 @@ class JobChecker:
             for key in self._withdrawn.values():
                 self._check_withdrawn_listing(key)
             self._check_read_order()
-            self._check_results()
+            self._check_results(final_states)
             self._check_failure_causes()
             self._check_final_state()
 
@@ -328,14 +330,27 @@ class JobChecker:
                 is_valid = iteration == requested if requested else iteration >= max(known, 1)
                 self._check(2, is_valid, f"received iteration {iteration} for {requested}; {known} is known", download)
 
-    def _check_results(self):
+    def _compute_start(self, rows, final_states):
+        job, holders = self._job, frozenset(self._list_included_holders())
+        release_size = job["minimum_release_size"] or (10 if len(holders) > 1 else 1)
+        if "initial_centers" in job:
+            centers = quantize_values(job["initial_centers"], job)
+            return JobState(centers, np.zeros(len(centers), bool), centers, True, holders, release_size)
+        source = final_states[job["initial_centers_from_job"]] if "initial_centers_from_job" in job else None
+        model = StartModel(job, list(rows.values()), quantize_values(job["upper_bounds"], job).tolist(), bool(source))
+        self._report.counts["warm starts" if source else "k-means++ starts"] += 1
+        if source:
+            return model.start_from_job(source, holders, release_size)
+        return model.start_from_sample(holders, release_size)
+
+    def _check_results(self, final_states):
         rows = {
             key: quantize_values(decode_array(self._rows[key]), self._job)
             for key in self._included
             if key in self._rows
         }
-        centers, first_values = [quantize_values(self._job["initial_centers"], self._job)], {}
-        flags = [np.zeros(len(centers[0]), bool)]
+        start, first_values = rows and self._compute_start(rows, final_states), {}
+        centers, flags = ([start.centers], [start.flags]) if start else ([], [])
         for download in self._downloads:
             response, iteration = download.response, download.response["iteration"]
             for owner, name in ((None, "quantized_centers"), (download.client, "labels")):
@@ -358,6 +373,10 @@ class JobChecker:
                 is_equal = np.array_equal(labels, assign_labels(rows[key], centers[iteration]))
                 self._check(3, is_equal, f"the labels of {key} in iteration {iteration} differ from Lloyd", download)
                 self._report.counts["labels compared"] += len(labels)
+        if len(centers) > self._job["iteration_count"]:
+            labels = assign_labels(np.concatenate(list(rows.values())), centers[-2])
+            counts = np.bincount(labels, minlength=len(start.centers))
+            final_states[self._job_id] = replace(start, centers=centers[-1], flags=flags[-1], counts=counts)
 
     def _check_centers(self, download, centers, is_withheld):
         response, iteration = download.response, download.response["iteration"]
@@ -393,6 +412,8 @@ class JobChecker:
             tasks = [task for task in listing.response["tasks"] if (task["kind"], task["pass_index"]) == ("assign", 0)]
             group_count = len({task["group_index"] for task in tasks})
             self._report.counts["jobs with several batches per group"] += len(tasks) > group_count
+            for task in listing.response["tasks"]:
+                self._report.counts[f"selected {task['kind']} tasks{' with masks' * task.get('used_masks', 0)}"] += 1
         is_cancelled = state == "cancelled" and bool(select_operations(self._operations, "cancel_job"))
         has_ended = state == "succeeded" or is_cancelled or (state == "failed" and not self._included)
         description = f"state {state} at iteration {committed}: {status['reason']}"
@@ -478,14 +499,16 @@ def check_mask_uses(report, events):
 
 def check_history(path, clock_skew_seconds=DEFAULT_CLOCK_SKEW_SECONDS):
     operations, events = read_history(path)
-    report, operations_by_job = Report(), defaultdict(list)
+    report, operations_by_job, final_states = Report(), defaultdict(list), {}
     revoked_holders = discount_revoked_refusals(operations)
     for operation in operations:
         operations_by_job[operation.job_id].append(operation)
         report.counts[f"{operation.name} {operation.outcome}"] += 1
     for creation in select_operations(operations, "create_job", "ok"):
         job_operations = operations_by_job[creation.response["job_id"]]
-        JobChecker(report, creation, job_operations, events, clock_skew_seconds, revoked_holders).check_job()
+        JobChecker(report, creation, job_operations, events, clock_skew_seconds, revoked_holders).check_job(
+            final_states
+        )
     check_revocations(report, operations, events)
     check_exclusions(report, operations, events)
     check_mask_uses(report, events)

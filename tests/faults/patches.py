@@ -84,10 +84,13 @@ def wrap_attribute(set_attribute, owner, name):
     return install_replacement
 
 
+def is_engine_process():
+    return "coded_kmeans.worker.engine_process" in sys.orig_argv
+
+
 def get_control_path(file_name):
     """Return the path of a file beside this process's configuration, through which the harness controls a fault."""
-    is_engine = "coded_kmeans.worker.engine_process" in sys.orig_argv
-    return Path(psutil.Process().parent().cmdline()[-1] if is_engine else sys.argv[1]).with_name(file_name)
+    return Path(psutil.Process().parent().cmdline()[-1] if is_engine_process() else sys.argv[1]).with_name(file_name)
 
 
 def record_fault_event(event):
@@ -182,6 +185,18 @@ def use_engines(set_attribute):
     """Run every sliced attempt in an engine, whatever its size and the worker's resources."""
     set_attribute(worker_main, "choose_engine_count", lambda *_: 1)
     set_attribute(group_memory, "MINIMUM_ENGINE_ATTEMPT_BYTES", 0)
+
+
+def record_attempt_kinds(set_attribute):
+    """Log the task, the form of the masks and the process of each worker's part in an attempt."""
+
+    @wrap_attribute(set_attribute, WorkerAttempt, "__init__")
+    def initialize(original, attempt, *arguments, **options):
+        original(attempt, *arguments, **options)
+        task = attempt.plan.task
+        mask_format = getattr(task, "mask_format", None)
+        masks = f" with {'leader' if mask_format.serves_one_leader else 'value'} masks" if mask_format else ""
+        record_fault_event(f"worker attempts of {type(task).__name__}{masks}{' in an engine' * is_engine_process()}")
 
 
 def speculate_on_small_uploads(set_attribute):
@@ -459,6 +474,7 @@ PATCHES = {
         corrupt_values,
         record_mask_uses,
         use_engines,
+        record_attempt_kinds,
         speculate_on_small_uploads,
         replay_frames,
         use_many_slices,

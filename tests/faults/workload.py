@@ -155,11 +155,13 @@ class Workload:
         recorded = {**arguments, "cutoff": cutoff}
         return self._call_client(ADMIN, "create_job", None, recorded, lambda api: {"job_id": api.create_job(job)})
 
+    def _generate_rows(self, arguments, generator, row_count):
+        return generate_rows(generator, row_count, len(arguments["initial_centers"][0]))
+
     def _create_upload(self, job, holder, name, generator, row_count=None):
-        job_id, feature_count = job.response["job_id"], len(job.arguments["initial_centers"][0])
-        limit = self._options.row_count
+        job_id, limit = job.response["job_id"], self._options.row_count
         row_count = row_count or (generator.randint(limit // 2 + 1, limit) if generator.random() < 0.85 else 1)
-        rows = generate_rows(generator, row_count, feature_count)
+        rows = self._generate_rows(job.arguments, generator, row_count)
         self._recorder.record_event("rows", job_id=job_id, holder=holder, name=name, rows=encode_array(rows))
         return Upload(job_id, holder, name, rows)
 

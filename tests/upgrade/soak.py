@@ -134,6 +134,9 @@ class Upgrade:
     def list_audit_entries(self):
         return json.loads(self.run_command("audit --json", "admin").stdout)
 
+    def get_worker_process(self, index):
+        return psutil.Process(int((self.cluster_directory / f"workers/{index}/process.pid").read_text()))
+
     def get_data_directory(self, process_name):
         return self.cluster_directory / process_name / "data"
 
@@ -184,7 +187,7 @@ def check_unchanged(create_upgrade, group_count, spare_count, is_empty):
         wait_until(lambda index=index: list(upgrade.get_data_directory(f"workers/{index}").glob("*/release-*")), 120)
     time.sleep(5)
     for index in last_indexes:  # Every quorum then includes a repaired worker.
-        psutil.Process(int((upgrade.cluster_directory / f"workers/{index - 1}/process.pid").read_text())).kill()
+        upgrade.get_worker_process(index - 1).kill()
     for name in ("open", "finished"):
         upgrade.check_result(name)
 
@@ -215,9 +218,10 @@ def check_stale_member(create_upgrade, is_other_store, start_order):
     for count in range(1, 4):
         for index in range(3):
             upgrade.set_enabled(f"metadata/{index}", index in start_order[:count])
+        for name in (*(f"workers/{index}" for index in range(GROUP_SIZE)), "coordinators/0", "coordinators/1"):
+            upgrade.set_enabled(name, count > 1)  # Otherwise `cluster up` waits minutes for a ready cluster.
         marker_path.write_text(marker_text)  # Each host has its own.
-        result = upgrade.run_command("cluster up cluster --detach", check=False)
-        print(f"  members {start_order[:count]}: status {result.returncode} {result.stderr[-200:].strip()}")
+        upgrade.run_command("cluster up cluster --detach", check=False)
     upgrade.run_command("cluster up cluster --detach")
     for is_store_lost in (False, True):
         if is_store_lost:
@@ -234,6 +238,32 @@ def check_stale_member(create_upgrade, is_other_store, start_order):
         upgrade.check_result(name)
 
 
+def check_dropped_change(create_upgrade):
+    """After the upgrade, a cancellation reaches only worker 0, the store is lost, and the job is sealed."""
+    upgrade = create_upgrade(GROUP_SIZE)
+    upgrade.store_jobs()
+    upgrade.run_command("cluster up cluster --detach")
+    upgrade.create_job("later", holders="")  # The first change of a session needs a quorum before its transaction.
+    job_id = json.loads(upgrade.run_command("job status open --json", "admin").stdout)["job_id"]
+    for index in range(1, GROUP_SIZE):
+        upgrade.get_worker_process(index).rlimit(psutil.RLIMIT_FSIZE, (0, 0))
+    assert upgrade.run_command(f"job cancel {job_id}", "admin", check=False).returncode
+    upgrade.run_command("cluster down cluster")
+    shutil.rmtree(upgrade.cluster_directory / "metadata/sqlite")
+    upgrade.configure_groups(GROUP_SIZE, 1, absent_indexes=[0])
+    upgrade.run_command("cluster up cluster --detach")
+    upgrade.finish_job("open")
+    upgrade.configure_groups(GROUP_SIZE, 1)
+    upgrade.run_command("cluster up cluster --detach")
+    actions = [
+        (each["action"], each["details"].get("action"), each["details"].get("outcome"))
+        for each in upgrade.list_audit_entries()
+        if each["job_id"] == job_id and "cancel" in (each["action"], each["details"].get("action"))
+    ]
+    assert actions == [("undone", "cancel", None)], actions
+    upgrade.check_result("open")
+
+
 SCENARIOS = {
     "raised": partial(check_edit, earlier=(6, 1, 0), edited=(7, 1, 0)),
     "raised_over_spare": partial(check_edit, earlier=(6, 1, 2), edited=(7, 1, 1)),
@@ -246,6 +276,7 @@ SCENARIOS = {
     "stale_member_first": partial(check_stale_member, is_other_store=False, start_order=(2, 0, 1)),
     "member_of_other_store_first": partial(check_stale_member, is_other_store=True, start_order=(2, 0, 1)),
     "member_of_other_store_last": partial(check_stale_member, is_other_store=True, start_order=(0, 1, 2)),
+    "dropped_change": check_dropped_change,
 }
 
 
