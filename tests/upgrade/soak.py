@@ -104,7 +104,9 @@ class Upgrade:
 
     def check_result(self, name):
         self.run_command(f"download {name} --output-directory result-{name}", "a")
-        self.run_command(f"reference {name}.toml a.npy b.npy --output-directory reference-{name}")
+        parameters = json.loads((self.directory / f"result-{name}/result.json").read_text())["parameters"]
+        options = f"--seeding-version {parameters['seeding_version']} --output-directory reference-{name}"
+        self.run_command(f"reference {name}.toml a.npy b.npy {options}")
         for file_name, expected_name in (("centers", "centers"), ("labels", "labels/a")):
             expected = np.load(self.directory / f"reference-{name}/{expected_name}.npy")
             np.testing.assert_array_equal(np.load(self.directory / f"result-{name}/{file_name}.npy"), expected)
