@@ -109,3 +109,7 @@ A third model read the differences of all copies. They keep their verdicts. The 
 On a817ce2, 53 of the 60 passed, with those five copies, and none showed its bug. Seven got no verdict. Six were stopped after 200 to 660 s on oversubscribed cores:
 `coordinators_preempt_reconciliation`, `concurrent_downloads_mix_files`, both variants of `old_etcd_member_returns`, and the second ones of `confirmed_changes_vanish` and
 `replacement_destroys_data`. `cancelled_result_never_repaired` did not run.
+
+Those seven passed on 39d6231f or its successor, so none is worse than on 1244745, which was not run again. They ran two or three at a time on four cores, beside other checks, and no control ran.
+The six unchanged scripts took 100 to 262 s, and `coordinators_preempt_reconciliation` 1,237 s: its recovery took 5 s with one coordinator and 6 s with five.
+`cancelled_result_never_repaired` ran as the adapted copy that pauses the workers, written again from the table above. None of its 216 cancellations omitted a batch.

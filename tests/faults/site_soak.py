@@ -2,7 +2,7 @@
 
 Usage, as root: python -m tests.faults.site_soak --output-directory DIR [--seed N] [--seconds N] [OPTION ...]
 
-CI does not run it. The report's counts show which of these features ran (journal/site-histories.md).
+CI does not run it. The report's counts show which of these features ran.
 """
 
 import argparse
@@ -209,8 +209,8 @@ class SiteFaultRun(FaultRun):
             [*host_faults, self.wipe_hosts, self.isolate_site, self.isolate_site, self.partition_site, self.slow_site]
         )
         exceeds_threshold = self.generator.random() < 0.15
-        if self.generator.random() < 0.6:
-            self.wait_for_operation(is_running_status, timeout_seconds=40)
+        if self.generator.random() < 0.75:
+            self.wait_for_operation(is_running_status, timeout_seconds=60)
         time.sleep(self.generator.uniform(0, 3))
         with self._inject_fault(site_fault, site_hosts):
             time.sleep(self.generator.uniform(0, 2))
