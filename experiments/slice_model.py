@@ -31,6 +31,7 @@ from coded_kmeans.mpc.slices import leader, standby
 from coded_kmeans.mpc.slices.agreement import SLOW_SPEED, SliceAgreement, SliceReport
 from coded_kmeans.mpc.slices.messages import RunSchedule, RunSelection
 from coded_kmeans.mpc.slices.program import SliceProgram
+from coded_kmeans.mpc.slices.wire_format import count_saved_bytes
 from coded_kmeans.planning.programs import build_program
 from coded_kmeans.planning.sizing import count_batches
 from coded_kmeans.planning.timing import TCP_PAYLOAD_BYTES_PER_MEGABIT
@@ -180,8 +181,11 @@ class Model:
     def configure_core(self, program: SliceProgram) -> None:
         """The costs are in seconds on the median machine."""
         options, cpu = self.options, self.options.cpu_factor
-        replies = np.array([each.reply.byte_count for each in program.exchanges])
+        replies = np.array(
+            [each.reply.byte_count - count_saved_bytes(program, each.reply) for each in program.exchanges]
+        )
         dealt = np.array([sum(part.byte_count for part in each.dealings) for each in program.exchanges])
+        dealt -= [count_saved_bytes(program, each.dealings[0]) for each in program.exchanges]
         costs = np.array(
             [90e-6 + 1.9e-9 * dealt, 0.5e-9 * dealt, 55e-6 + 0.7e-9 * replies, 3e-3 + 125e-9 * (replies + dealt)]
         )

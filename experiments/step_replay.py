@@ -31,7 +31,8 @@ COUNTER_NAMES = "TcpOutSegs", "TcpRetransSegs", "TcpExtTCPTimeouts"
 
 
 class Connection(asyncio.Protocol):
-    def __init__(self, site: "Site", worker: int) -> None:
+    def __init__(self, site: "Site", worker: int | None) -> None:
+        """Without a `worker`, it carries only the runs of its peer."""
         self.site, self.worker, self.buffer = site, worker, bytearray()
 
     def connection_made(self, transport: Any) -> None:
@@ -39,7 +40,8 @@ class Connection(asyncio.Protocol):
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, options.congestion_control.encode())
         if options.minimum_rto_ms:
             tcp_socket.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US, 1000 * options.minimum_rto_ms)
-        self.site.connections[self.worker].append(self)
+        if self.worker is not None:
+            self.site.connections[self.worker].append(self)
 
     def send_frame(self, is_reply: bool, run_id: int, step: int, size: int) -> None:
         self.transport.write(HEADER.pack(is_reply, run_id, step, size) + bytes(size))
@@ -84,13 +86,16 @@ class Site:
     async def run(self) -> None:
         loop, workers = asyncio.get_running_loop(), range(len(self.connections))
         for worker in workers:
-            await loop.create_server(functools.partial(Connection, self, worker), "0.0.0.0", FIRST_PORT + worker)
+            create_connection = functools.partial(Connection, self, None if self.options.separate_replies else worker)
+            await loop.create_server(create_connection, "0.0.0.0", FIRST_PORT + worker)
         print(flush=True)
         await asyncio.to_thread(input)
+        index = self.options.site_index
+        peers = {*range(1, SITE_COUNT + 1)} - {index} if self.options.separate_replies else range(1, index)
         await asyncio.gather(
             *(
                 loop.create_connection(functools.partial(Connection, self, own), address, FIRST_PORT + other)
-                for address in map(format_public_address, range(1, self.options.site_index))
+                for address in map(format_public_address, peers)
                 for own in workers
                 for other in workers
             )
@@ -170,6 +175,7 @@ def parse_arguments() -> argparse.Namespace:
         ("seconds", 15.0, "of the measurement"),
         ("congestion-control", "cubic", "of every connection"),
         ("minimum-rto-ms", 0, "0: the kernel's 200"),
+        ("separate-replies", 0, "1: a worker's replies and its dealings use different connections"),
         ("site-index", 0, "internal"),
         ("sizes", "", "internal"),
     ]:

@@ -16,6 +16,7 @@ that are late, and finally selects one run per slice.
 | `program` | The plan of a slice: its inputs, operations and exchanges |
 | `primitives` | Reshares, openings and circuits as exchanges |
 | `messages` | Frames between leaders and followers, reports and decisions |
+| `wire_format` | The packing of F_p elements in those frames |
 | `pads` | The layout of an epoch's pads, and each leader's combination of them |
 | `anchors` | The dealing and the check of an epoch |
 | `leader`, `follower` | One run from either side, as state machines without I/O |

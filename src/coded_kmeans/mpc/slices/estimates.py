@@ -13,6 +13,7 @@ from coded_kmeans.mpc.runtime.program import Sharing
 from coded_kmeans.mpc.slices.agreement import count_planned_epochs
 from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.mpc.slices.standby import count_deferred_bytes
+from coded_kmeans.mpc.slices.wire_format import count_saved_bytes
 
 
 def _list_pad_hops(group: GroupParameters, part: Part) -> list[Hop]:
@@ -40,8 +41,10 @@ def list_hops(program: SliceProgram) -> list[Hop]:
     checksum_bytes = CHECKSUM_BYTES * program.batch.verifies_products
     for exchange in program.exchanges:
         dealt_bytes = sum(part.byte_count + DIGEST_BYTES for part in exchange.dealings)
+        dealt_bytes -= count_saved_bytes(program, exchange.dealings[0])
+        reply_bytes = exchange.reply.byte_count - count_saved_bytes(program, exchange.reply)
         hops += [
-            Hop(run_count * (group.size - 1), exchange.reply.byte_count + checksum_bytes),
+            Hop(run_count * (group.size - 1), reply_bytes + checksum_bytes),
             Hop(run_count * (group.size - 1 - seed_count), dealt_bytes),
             Hop(run_count * seed_count, len(exchange.dealings) * (SEED_BYTES + DIGEST_BYTES)),
         ]

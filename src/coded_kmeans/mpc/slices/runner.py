@@ -11,7 +11,7 @@ import numpy as np
 from coded_kmeans.coding.lagrange import Points
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import DIGEST_BYTES, Array
-from coded_kmeans.mpc.runtime.codeword import append_checksum, remove_checksum
+from coded_kmeans.mpc.runtime.codeword import Codeword, append_checksum, remove_checksum
 from coded_kmeans.mpc.runtime.execution import Execution, compute_checksum
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 from coded_kmeans.mpc.runtime.program import Operation, Shape, Sharing
@@ -25,9 +25,10 @@ from coded_kmeans.mpc.slices.leader import deal_answers
 from coded_kmeans.mpc.slices.leader_runs import OwnSliceReport, SingleEpochReport
 from coded_kmeans.mpc.slices.messages import HEADER, REPLY, REQUEST, SEEDS, SHARES, Frames, RunSchedule, RunSelection
 from coded_kmeans.mpc.slices.pads import PadTable
-from coded_kmeans.mpc.slices.program import Load, SliceProgram
+from coded_kmeans.mpc.slices.program import Exchange, Load, SliceProgram
 from coded_kmeans.mpc.slices.retention import LeaderMemory, RetainedArray
 from coded_kmeans.mpc.slices.standby import StandbyLeader
+from coded_kmeans.mpc.slices.wire_format import count_saved_bytes, pack_words, unpack_words
 
 PAD_STAGE = "slices"
 LEADER_THREAD_DIVISOR = 16
@@ -88,6 +89,8 @@ class _Runner:
     def __init__(self, program: SliceProgram, inputs: _Inputs, session: Session, step: Step) -> None:
         self._program, self._session, self._step, self._size = program, session, step, session.group.size
         self._inputs = inputs
+        self._saved_reply_bytes = [count_saved_bytes(program, each.reply) for each in program.exchanges]
+        self._saved_dealing_bytes = [count_saved_bytes(program, each.dealings[0]) for each in program.exchanges]
         self._shares: dict[Sharing, Array] | None = None
         self._finished_memory: LeaderMemory | None = None
         self._epochs: dict[int, Epoch] = {}
@@ -221,13 +224,15 @@ class _Runner:
                 self._frame_counts[flags] += 1
                 order = self._session.step_order
                 order.frame_count = self._arrivals[run_id] = order.frame_count + 1
+                if flags & SHARES:
+                    payload = unpack_words(payload, self._saved_dealing_bytes[step])
                 (follower := self._get_follower(run_id)).record_frame(step, flags, payload)
                 self._schedule_follower(run_id, follower)
         elif run_id in self._leaders:
             leader, has_quorum = self._leaders[run_id]
             if self._session.verifies_products:
                 payload = remove_checksum(payload, sender, self._program.exchanges[step].stage)
-            if request := leader.record_reply(sender, step, payload):
+            if request := leader.record_reply(sender, step, unpack_words(payload, self._saved_reply_bytes[step])):
                 self._send_frames(run_id, request)
             if leader.has_quorum:
                 has_quorum.set()
@@ -280,6 +285,15 @@ class _Runner:
         tag = self._step.prefix + HEADER.pack(run_id, step, part_index)
         return {position: self._session.channel.create_seed(position, tag) for position in positions}
 
+    def _deal_answers(
+        self, run_id: int, step: int, exchange: Exchange, replies: Codeword, seeded_positions: Points
+    ) -> list[Payload]:
+        create_seeds = functools.partial(self._create_seeds, run_id, step, seeded_positions)
+        return [
+            message if position in seeded_positions else pack_words(message, self._saved_dealing_bytes[step])
+            for position, message in enumerate(deal_answers(self._session, exchange, replies, create_seeds))
+        ]
+
     async def _lead_run(self, run_id: int) -> None:
         session, exchanges = self._session, self._program.exchanges
         leader, has_quorum = self._leaders[run_id] = StandbyLeader(self._program, session.position), asyncio.Event()
@@ -290,10 +304,11 @@ class _Runner:
             await has_quorum.wait()
             leader.remove_followers(session.departed_positions)
             seeded_positions = leader.choose_seeded_positions()
-            create_seeds = functools.partial(self._create_seeds, run_id, step, seeded_positions)
             hops = leader.advance(
                 await session.channel.compute(
-                    functools.partial(deal_answers, session, exchange, leader.get_replies(step), create_seeds),
+                    functools.partial(
+                        self._deal_answers, run_id, step, exchange, leader.get_replies(step), seeded_positions
+                    ),
                     self._size
                     * max(exchange.reply.byte_count, exchange.dealings[0].byte_count)
                     // LEADER_THREAD_DIVISOR,
@@ -358,6 +373,8 @@ class _Runner:
 
     def _advance_follower(self, run_id: int, follower: Follower) -> None:
         if reply := follower.advance():
+            if saved_bytes := self._saved_reply_bytes[reply.step]:
+                reply = reply._replace(messages=[(to, pack_words(data, saved_bytes)) for to, data in reply.messages])
             if self._session.verifies_products:
                 reply = reply._replace(
                     messages=[(leader, append_checksum(data).data) for leader, data in reply.messages]
