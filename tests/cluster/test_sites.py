@@ -63,7 +63,7 @@ def test_spares_come_from_an_operator_above_its_limit_and_then_from_the_largest_
 
 @pytest.mark.parametrize(
     ("site_count", "host_count", "privacy_threshold", "expected"),
-    [(10, 30, 15, (23, 150, 2)), (10, 2, 2, (3, 20, 1)), (7, 1, 1, (2, 7, 1))],
+    [(10, 30, 15, (25, 150, 2)), (10, 2, 2, (3, 20, 1)), (7, 1, 1, (2, 7, 1))],
 )
 def test_chosen_threshold_covers_a_site_and_the_paused_workers(site_count, host_count, privacy_threshold, expected):
     assignment = assign_workers(load_inventory(create_inventory(site_count, host_count)), privacy_threshold, None, None)
@@ -75,7 +75,7 @@ def test_default_group_size_respects_the_limit_of_each_operator():
     hosts = [{"address": f"h{index}", "operator": f"operator-{index}", "workers": 100} for index in range(10)]
     hosts[0]["coordinator"] = True
     assignment = assign_workers(load_inventory({"hosts": hosts}), 15, None, None)
-    assert (assignment.group.size, len(assignment.groups), assignment.group.fault_threshold) == (142, 7, 23)
+    assert (assignment.group.size, len(assignment.groups), assignment.group.fault_threshold) == (142, 7, 25)
 
 
 def test_too_few_sites_for_any_threshold_are_refused():

@@ -1,6 +1,7 @@
 """Assigns an inventory's workers to groups, and chooses the fault threshold that its sites need (journal/sites.md)."""
 
 import itertools
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass
@@ -11,6 +12,9 @@ from coded_kmeans.coding.group import POINT_COUNT, GroupParameters, choose_group
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.planning.sites import SiteLoad
 from coded_kmeans.planning.timing import PAUSED_PERCENT, count_paused_workers
+
+STALL_PROBABILITY = 0.1
+"""The most with which random pauses leave a group without a quorum while a site is down (journal/standby.md)."""
 
 
 class WorkerSlot(NamedTuple):
@@ -44,7 +48,17 @@ class Assignment:
     @property
     def required_fault_threshold(self) -> int:
         """The most members that one site has in a group, plus the paused ones."""
-        return max(max(load.member_counts) for load in self.list_site_loads()) + count_paused_workers(self.group.size)
+        return max(max(load.member_counts) for load in self.list_site_loads()) + self.count_paused_members()
+
+    def count_paused_members(self) -> int:
+        """Return the count that one group's part of the cluster's paused workers rarely exceeds."""
+        size, worker_count = self.group.size, self.group.size * len(self.groups)
+        paused_count = count_paused_workers(worker_count)
+        draw_counts = itertools.accumulate(
+            math.comb(size, count) * math.comb(worker_count - size, paused_count - count)
+            for count in range(paused_count + 1)
+        )
+        return sum(count / math.comb(worker_count, paused_count) < 1 - STALL_PROBABILITY for count in draw_counts)
 
     def list_site_loads(self) -> list[SiteLoad]:
         member_counts = [Counter(worker.host.site_name for worker in members) for members in self.groups]
