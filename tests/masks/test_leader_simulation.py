@@ -5,6 +5,7 @@ import pytest
 
 from coded_kmeans.api.tasks import AssignTask, PrepareTask
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
+from coded_kmeans.mpc.slices import leader_runs
 from coded_kmeans.mpc.slices.runner import _Runner
 from tests.masks.test_simulation import (
     PASS_COUNT,
@@ -82,8 +83,9 @@ def test_spare_leaders_take_over_the_slices_of_s_lost_leaders(leaders):
     assert len(set(leaders[: SLICE_COUNT + 2])) == SLICE_COUNT + 2
 
 
-def test_batch_that_runs_out_of_leaders_is_the_only_one_without_masks(leaders):
+def test_batch_that_runs_out_of_leaders_is_the_only_one_without_masks(monkeypatch, leaders):
     """One leader is lost, and one pauses until the second spare leader begins. The first spare one is then lost."""
+    monkeypatch.setattr(leader_runs, "PAUSED_LEADER_SECONDS", 0.0)
 
     def kill_worker(cluster, position):
         cluster.workers[position].kill()

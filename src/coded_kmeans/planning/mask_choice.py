@@ -27,26 +27,36 @@ class Resources(NamedTuple):
     """Until the job's cutoff."""
 
 
+def _predict_bytes(plan: MaskPlan, task: SlicedTask) -> int:
+    cost = predict_task_cost(plan.layout.group, task)
+    return cost.sent_bytes + cost.message_count * MESSAGE_OVERHEAD_BYTES
+
+
+def _count_job_objects(cluster: ClusterConfig, plan: MaskPlan) -> int:
+    batches = plan.list_batches(count_expected_blocks(cluster, plan.layout))
+    pass_object_count = sum(count * plan.count_batch_objects(size) for size, count in batches.items())
+    return (plan.layout.parameters.iteration_count + 1) * pass_object_count
+
+
+def predict_preparation_seconds(cluster: ClusterConfig, plan: MaskPlan, resources: Resources) -> float:
+    """Return the time that the uplinks need for the masks of all passes."""
+    attempt_object_count = plan.count_attempt_objects()
+    object_bytes = _predict_bytes(plan, PrepareTask(plan.mask_format, attempt_object_count)) / attempt_object_count
+    return _count_job_objects(cluster, plan) * object_bytes / (resources.bytes_per_second * UPLINK_UTILIZATION)
+
+
 def _predict_pass_bytes(cluster: ClusterConfig, plan: MaskPlan, resources: Resources) -> float:
     """Return one worker's mean traffic in a pass, with as many masks as its disk budget and the time allow."""
-    group, pass_count = plan.layout.group, plan.layout.parameters.iteration_count + 1
-    batches = plan.list_batches(count_expected_blocks(cluster, plan.layout))
-
-    def predict_bytes(task: SlicedTask) -> int:
-        cost = predict_task_cost(group, task)
-        return cost.sent_bytes + cost.message_count * MESSAGE_OVERHEAD_BYTES
-
+    batches = plan.list_batches(count_expected_blocks(cluster, plan.layout)).items()
     masked_bytes, unmasked_bytes = (
-        sum(count * predict_bytes(plan.create_task(size, uses_masks=uses_masks)) for size, count in batches.items())
+        sum(count * _predict_bytes(plan, plan.create_task(size, uses_masks=uses_masks)) for size, count in batches)
         for uses_masks in (True, False)
     )
-    attempt_object_count = plan.count_attempt_objects()
-    object_count = pass_count * sum(count * plan.count_batch_objects(size) for size, count in batches.items())
-    preparation_bytes = predict_bytes(PrepareTask(plan.mask_format, attempt_object_count)) / attempt_object_count
-    limits = [resources.preparation_seconds * resources.bytes_per_second * UPLINK_UTILIZATION / preparation_bytes]
+    coverages = [1.0, resources.preparation_seconds / predict_preparation_seconds(cluster, plan, resources)]
     if cluster.mask_storage_bytes is not None:
-        limits.append(cluster.mask_storage_bytes // plan.mask_format.estimate_largest_bytes(group))
-    return unmasked_bytes - min(object_count, *limits) / object_count * (unmasked_bytes - masked_bytes)
+        object_count = cluster.mask_storage_bytes // plan.mask_format.estimate_largest_bytes(plan.layout.group)
+        coverages.append(object_count / _count_job_objects(cluster, plan))
+    return unmasked_bytes - min(coverages) * (unmasked_bytes - masked_bytes)
 
 
 def prefers_leader_masks(

@@ -13,6 +13,7 @@ from coded_kmeans.api.objects import format_uploaded_name
 from coded_kmeans.api.records import JobRecord
 from coded_kmeans.api.requests import INITIAL_CENTERS_KEY, CreateJob
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.masks.next_jobs import measure_earlier_preparation
 from coded_kmeans.coordinator.reconfiguration.publication import check_no_target
 from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import (
@@ -135,6 +136,7 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
         raise RefusedError(f"groups {missing} do not hold initial center shares of {byte_count} bytes on a quorum")
     bytes_per_second = find_worker_rate(cluster, list(map(context.get_members, range(cluster.group_count))))
     preparation_seconds = math.inf if request.cutoff is None else max(request.cutoff - context.get_time(), 0)
+    preparation_seconds += measure_earlier_preparation(context, request.name)
     resources = Resources(bytes_per_second, context.count_lanes(), preparation_seconds)
     lane_count = limit_lane_count(resources.lane_count, bytes_per_second)
     batch_block_limit = await asyncio.to_thread(choose_batch_block_limit, cluster, parameters, lane_count)

@@ -1,7 +1,7 @@
 """The objects of masks that an open job has in each group, and how many more it needs."""
 
 import asyncio
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
@@ -10,6 +10,7 @@ from coded_kmeans.api.records import list_group_segments
 from coded_kmeans.api.requests import MaskStatus
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.masks.availability import Members, count_tolerated_workers
+from coded_kmeans.coordinator.masks.next_jobs import NextJob, list_owner_ids
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.results import get_writable_mask
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
@@ -19,6 +20,7 @@ CATCH_UP_SECONDS = 60.0
 """How long a preparation waits for a member that is silent or makes no progress. Masks are never repaired."""
 RATE_WINDOW_SECONDS = 600.0
 """`MaskStatus.cutoff_coverage` extrapolates the objects that were prepared within this time."""
+MaskedJob: TypeAlias = JobProgress | NextJob
 
 
 class MaskSupply(NamedTuple):
@@ -58,7 +60,7 @@ def format_mask_prefix(job_id: str, plan: MaskPlan) -> str:
     return format_object_name(job_id, "mask", plan.mask_format.format_suffix())
 
 
-def get_mask_plan(context: Context, progress: JobProgress) -> MaskPlan | None:
+def get_mask_plan(context: Context, progress: MaskedJob) -> MaskPlan | None:
     """A job keeps the form of its existing masks if `compact_masks` changes."""
     job, cluster = progress.job, context.cluster
     for each in (cluster, replace(cluster, compact_masks=not cluster.compact_masks)):
@@ -71,11 +73,14 @@ def get_mask_plan(context: Context, progress: JobProgress) -> MaskPlan | None:
 
 def find_objects(context: Context, job_id: str, plan: MaskPlan) -> dict[str, int]:
     """Return the bitmap of the workers that store each of the job's objects in the format of `plan`."""
-    prefix, locations = format_mask_prefix(job_id, plan), context.registry.location_masks
-    return {name: locations[name] for name in context.registry.job_objects.get(job_id, ()) if name.startswith(prefix)}
+    registry, locations = context.registry, dict[str, int]()
+    for owner_id in list_owner_ids(context, job_id):
+        prefix, names = format_mask_prefix(owner_id, plan), registry.job_objects.get(owner_id, ())
+        locations |= {name: registry.location_masks[name] for name in names if name.startswith(prefix)}
+    return locations
 
 
-def measure_supply(context: Context, progress: JobProgress, plan: MaskPlan, group_index: int) -> MaskSupply:
+def measure_supply(context: Context, progress: MaskedJob, plan: MaskPlan, group_index: int) -> MaskSupply:
     """The job needs masks for its `expected_row_count`, or for its rows if it has more."""
     job, layout, links = progress.job, progress.layout, context.registry.links
     missing_row_count = max((job.parameters.expected_row_count or 0) - job.row_count, 0)

@@ -16,6 +16,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.masks.availability import select_objects
 from coded_kmeans.coordinator.masks.inventory import (
     CATCH_UP_SECONDS,
+    MaskedJob,
     MaskSupply,
     find_objects,
     format_mask_prefix,
@@ -23,13 +24,13 @@ from coded_kmeans.coordinator.masks.inventory import (
     get_members,
     measure_supply,
 )
+from coded_kmeans.coordinator.masks.next_jobs import NextJobs, list_owner_ids
 from coded_kmeans.coordinator.scheduling.admission import admits_batch
 from coded_kmeans.coordinator.scheduling.attempt import MISSED_HEARTBEAT_SECONDS, Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
 from coded_kmeans.coordinator.scheduling.group_memory import GroupMemory
-from coded_kmeans.coordinator.scheduling.idle_work import list_jobs_before_cutoff
+from coded_kmeans.coordinator.scheduling.idle_work import has_advancing_job, list_jobs_before_cutoff
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
-from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.waiting import POLL_SECONDS
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.leader_load import LeaderPool
@@ -79,6 +80,7 @@ class MaskPool:
         """Given to a batch, made by a failed attempt, or evicted for a replacement."""
         self._unusable_since: dict[str, float] = {}
         self._leaders = LeaderPool(has_pending_batches=True)
+        self._next_jobs = NextJobs(context)
         self._lacks_objects = False
         """Whether an open job needs further preparations, other than for replacements."""
         self._next_start_time = self._next_collection_time = self._delay_seconds = 0.0
@@ -123,6 +125,7 @@ class MaskPool:
                 with contextlib.suppress(UnavailableError):
                     if self._loop.time() >= self._next_collection_time:
                         self._next_collection_time = self._loop.time() + COLLECTION_SECONDS
+                        await self._next_jobs.refresh_predictions()
                         self._lacks_objects = any(map(self._needs_first_objects, self.list_open_jobs()))
                         await self._delete_useless_objects()
                     if self._can_start() and await self._confirm_lease():
@@ -140,14 +143,15 @@ class MaskPool:
                 self._preparations[preparation] = tasks.create_task(self._run_preparation(preparation))
                 return
 
-    def list_open_jobs(self) -> list[JobProgress]:
-        """Return the jobs to prepare masks for."""
-        return [each for each in list_jobs_before_cutoff(self._context) if each.job.parameters.expected_row_count]
+    def list_open_jobs(self) -> list[MaskedJob]:
+        """Return the jobs to prepare masks for. Those that are yet to be created come last."""
+        jobs = [each for each in list_jobs_before_cutoff(self._context) if each.job.parameters.expected_row_count]
+        return [] if has_advancing_job(self._context) else [*jobs, *self._next_jobs.list_jobs()]
 
     def _list_pending_names(self, job_id: str) -> set[str]:
         return {name for each in self._preparations if each.attempt.plan.job_id == job_id for name in each.names}
 
-    def _needs_first_objects(self, progress: JobProgress) -> bool:
+    def _needs_first_objects(self, progress: MaskedJob) -> bool:
         if (plan := get_mask_plan(self._context, progress)) is None:
             return False
         supply = measure_supply(self._context, progress, plan, self._group_index)
@@ -159,6 +163,7 @@ class MaskPool:
         """One that only waits for members uses little, and goes on while its job runs."""
         open_ids = {progress.job.job_id for progress in self.list_open_jobs()}
         active_ids = {job_id for job_id, each in self._context.view.jobs.items() if each.job.state in ACTIVE_STATES}
+        active_ids = open_ids.union(*(list_owner_ids(self._context, job_id) for job_id in active_ids))
         for preparation, task in list(self._preparations.items()):
             if task.done():
                 del self._preparations[preparation]
@@ -188,7 +193,7 @@ class MaskPool:
             self._spent_names.update(names)
             self._next_collection_time, self._next_start_time = 0.0, self._loop.time() + COLLECTION_SECONDS
 
-    def _create_preparation(self, progress: JobProgress) -> _Preparation | None:
+    def _create_preparation(self, progress: MaskedJob) -> _Preparation | None:
         context, job_id = self._context, progress.job.job_id
         if (plan := get_mask_plan(context, progress)) is None:
             return None
@@ -299,17 +304,21 @@ class MaskPool:
             self._unusable_since.clear()
             return set()
         previous_times, self._unusable_since, useless_names, prefixes = self._unusable_since, {}, set[str](), []
-        for job_id, each in context.view.jobs.items():
-            if _may_be_sealed(context, each.job) and (plan := get_mask_plan(context, each)):
-                prefixes.append(format_mask_prefix(job_id, plan))
+        jobs = context.view.jobs.values()
+        running_jobs, open_ids = [each.job for each in jobs if each.job.state == "running"], set[str]()
+        running_ids = {owner_id for job in running_jobs for owner_id in list_owner_ids(context, job.job_id)}
+        waiting_jobs: list[MaskedJob] = [each for each in jobs if _may_be_sealed(context, each.job)]
+        for each in (*waiting_jobs, *self._next_jobs.list_jobs()):
+            open_ids.update(owner_ids := list_owner_ids(context, each.job.job_id))
+            if plan := get_mask_plan(context, each):
+                prefixes += [format_mask_prefix(owner_id, plan) for owner_id in owner_ids]
                 useless_names.update(
                     set(measure_supply(context, each, plan, self._group_index).replaced_names) - pending
                 )
         for name in [name for name in context.registry.mask_names if locations[name] & members.responsive]:
-            progress = context.view.jobs.get(parse_object_name(name)[0])
-            if progress and progress.job.state == "running":
+            if (owner_id := parse_object_name(name)[0]) in running_ids:
                 continue
-            if progress is None or not _may_be_sealed(context, progress.job) or name in self._spent_names:
+            if owner_id not in open_ids or name in self._spent_names:
                 useless_names.add(name)
             elif name not in pending and (not name.startswith(tuple(prefixes)) or members.is_lost(locations[name])):
                 self._unusable_since[name] = previous_times.get(name, now)

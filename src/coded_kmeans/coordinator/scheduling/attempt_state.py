@@ -26,7 +26,7 @@ from dataclasses import dataclass, field
 from typing import Literal, NamedTuple, TypeAlias
 
 from coded_kmeans.api.control import Decided, Failed, Finished, Plan, Reported
-from coded_kmeans.api.tasks import AssignTask, RepairTask, ResultTransferTask, ValidateTask
+from coded_kmeans.api.tasks import AssignTask, PrepareTask, RepairTask, ResultTransferTask, ValidateTask
 from coded_kmeans.coding.group import SURPLUS_COUNT, GroupParameters
 from coded_kmeans.mpc.runtime.arbiter import Arbiter
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
@@ -227,7 +227,10 @@ class AttemptState:
             self._timeout_fraction = 0.0
         else:
             # The time spent waiting for a silent member must not exhaust the shorter timeout when that member resumes.
-            can_waiting_help = live & ~tick.responsive and self._has_quorums(live & tick.responsive)
+            # A preparation of leader masks needs every member, so it also waits for one that has just become silent.
+            needs_all = isinstance(self._plan.task, PrepareTask) and self._plan.task.mask_format.serves_one_leader
+            silent = ~tick.timely | ~tick.responsive if needs_all else ~tick.responsive
+            can_waiting_help = live & silent and self._has_quorums(live & tick.responsive)
             stall_seconds = BROKEN_LINK_STALL_SECONDS if self.has_avoidable_link else STALL_SECONDS
             timeout_seconds = self._timeout_factor * (PAUSED_STALL_SECONDS if can_waiting_help else stall_seconds)
             self._timeout_fraction += elapsed_seconds / timeout_seconds

@@ -4,10 +4,14 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress
 
 
-def list_jobs_before_cutoff(context: Context) -> list[JobProgress]:
-    """Return the jobs that accept uploads, or none while any job runs that is not paused."""
-    jobs = context.view.jobs.values()
+def has_advancing_job(context: Context) -> bool:
+    """Return whether any job runs that is not paused."""
     paused_ids = {job_id for record in context.view.coordinators.values() for job_id in record.stalls}
-    if any(each.job.state == "running" and each.job.job_id not in paused_ids for each in jobs):
-        return []
-    return [each for each in jobs if each.job.accepts_uploads]
+    return any(each.job.state == "running" and each.job.job_id not in paused_ids for each in context.view.jobs.values())
+
+
+def list_jobs_before_cutoff(context: Context) -> list[JobProgress]:
+    """Return the jobs that accept uploads, or none while a job advances."""
+    return (
+        [] if has_advancing_job(context) else [each for each in context.view.jobs.values() if each.job.accepts_uploads]
+    )

@@ -8,6 +8,7 @@ from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import CLUSTER_SCOPE, is_record_name
 from coded_kmeans.api.result_transfers import parse_shape_number
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.masks.next_jobs import can_precede_job
 from coded_kmeans.coordinator.reconfiguration.transfers import has_durable_transfer, is_obsolete_object
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
@@ -27,7 +28,7 @@ def _is_superseded(context: Context, name: str, progress: JobProgress) -> bool:
     if parse_shape_number(name) is not None or (progress.has_replaced_shape and not is_record_name(name)):
         return is_obsolete_object(context, progress, name)
     if progress.job.state == "succeeded":
-        return kind not in ("commit", "transfer")
+        return kind not in ("commit", "transfer") and not (kind == "mask" and can_precede_job(progress.job))
     if kind == "staging":
         return suffix.partition("-")[0] in progress.manifest_digests
     if kind == "job":
