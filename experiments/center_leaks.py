@@ -112,11 +112,12 @@ def estimate_by_subtraction(centers, own_totals, dataset):
     yield from zip(points[is_valid], centers[is_valid], strict=True)
 
 
-def estimate_by_difference(before, after, own_change, dataset, earlier=None):
+def estimate_by_difference(before, after, own_change, dataset, earlier=None, size_ranges=None):
     """Yield at most one (estimate, center) per cluster and direction, assuming that one foreign row joined or left.
 
     With n rows before, x = sign * (n * (after - before) + (own count change + sign) * after - own sum change).
     n is selected by the schema and, given the `earlier` centers, by the change of the row's label.
+    size_ranges[cluster] may restrict it to a lowest and a highest value.
     """
     sizes = np.arange(1, MAXIMUM_CLUSTER_SIZE + 1)
     for index in np.flatnonzero((before[:, 0] >= 0) & (after[:, 0] >= 0) & (before != after).any(axis=1)):
@@ -125,6 +126,8 @@ def estimate_by_difference(before, after, own_change, dataset, earlier=None):
             offset = (own_change[index, -1] + sign) * after[index] - own_change[index, :-1]
             points = sign * (sizes[:, None] * shift + offset)
             is_valid, errors = check_schema(points, sizes + 1 + abs(own_change[index, -1]), dataset)
+            if size_ranges is not None:
+                is_valid &= (size_ranges[index][0] <= sizes) & (sizes <= size_ranges[index][1])
             valid = np.flatnonzero(is_valid & (sizes + own_change[index, -1] + sign >= 2))
             if earlier is not None and len(valid):
                 valid = valid[(find_nearest_centers(points[valid], before) == index) == (sign > 0)]

@@ -18,6 +18,7 @@ FAST_MODULES_OF_SLOW_DIRECTORIES = {
     "known_issues": (),
     "masks": ("preemption", "slicing", "store"),
     "metadata": ("contract", "sqlite"),
+    "outcomes": ("client", "noise"),
     "privacy": ("center_leaks", "degree_check", "documented_conditions", "release", "seeds", "two_jobs"),
     "reconfiguration": ("files", "plan", "signatures"),
     "simulation": ("concealed_rollbacks", "invariants", "leases", "regressions", "unconfirmed_reads"),

@@ -31,6 +31,7 @@ PURE_MODULES = {
     *("abc", "bisect", "collections", "concurrent", "dataclasses", "functools", "hashlib", "heapq", "itertools"),
     *(
         "array",
+        "decimal",
         "enum",
         "math",
         "operator",

@@ -1,10 +1,12 @@
 """Runs the commands of docs/bank-guide.md, and verifies downloads against files that differ from the upload."""
 
+import json
 import re
 from dataclasses import replace
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
@@ -14,6 +16,7 @@ from tests.cli.support import SMALL_CLUSTER
 from tests.support.guides import ROOT, Shell, parse_sections, read_timer_command
 
 GUIDE = ROOT / "docs/bank-guide.md"
+OUTCOME_SECTION = "Find the clusters that are fraud"
 NORTH, SOUTH = (("--profile", f"practice/profiles/{name}.toml") for name in ("north", "south"))
 
 
@@ -40,8 +43,10 @@ def assert_other_rows_are_refused(client, result, accounts, output_directory):
 
 
 def test_guide_runs_as_written(runner, shell, tmp_path):
-    *scripts, last_script = filter(None, parse_sections(GUIDE).values())
-    assert re.findall(r"coded-kmeans job create [^)\n]*", GUIDE.read_text()) == [read_timer_command()] * 2
+    sections = parse_sections(GUIDE)
+    del sections[OUTCOME_SECTION]
+    *scripts, last_script = filter(None, sections.values())
+    assert re.findall(r"coded-kmeans job create [^)\n]*", "".join(sections.values())) == [read_timer_command()] * 2
     output = shell.run_script("".join(scripts))
     assert re.search(r"```\n(FILE .*?)```", GUIDE.read_text(), re.DOTALL)[1] in output
     assert re.search(r"missing holders +north, south", output) and re.search(r"accounts; clipped \d+ values", output)
@@ -76,3 +81,21 @@ def test_guide_runs_as_written(runner, shell, tmp_path):
     assert not (tmp_path / "south/labels.parquet").exists()
     assert re.search(f"initial centers +job {result.job_id}", shell.run_script(last_script))
     runner.run_command("simulate", "practice/job.toml", "south.csv", *SMALL_CLUSTER, "--output-directory", "simulated")
+
+
+def test_section_on_outcomes_runs_as_written(shell, tmp_path):
+    sections = parse_sections(GUIDE)
+    output = shell.run_script(sections["Start a practice cluster (operator)"] + sections[OUTCOME_SECTION])
+    first, second = (pq.read_table(tmp_path / f"night-{night}/labels.parquet") for night in (1, 2))
+    statistics = pa.csv.read_csv(tmp_path / "night-1/cluster_statistics.csv")
+    assert first["is_fraud_rate"].equals(statistics["is_fraud_rate"].take(first["cluster_label"]))
+    for labels, fraud_count in ((first, 40), (second, 80)):
+        rates = labels["is_fraud_rate"].to_numpy()
+        assert len(rates) == 5000 + fraud_count and rates[:5000].max() < 0.03
+        np.testing.assert_allclose(rates[5000:], 0.74, atol=0.12)
+    assert second["cluster_label"].to_pylist() == first["cluster_label"].to_pylist() + [3] * 40
+    assert pq.read_table(tmp_path / "fraud-scores.parquet")["is_fraud_rate"].equals(second["is_fraud_rate"])
+    changes = json.loads((tmp_path / "fraud-report/report.json").read_text())["changes"]
+    assert (changes["new_clusters"], changes["newly_elevated_clusters"]) == ([3], {"is_fraud": [3]})
+    assert re.search(r"\n3 .* 40 .*new, newly elevated is_fraud\n", output)
+    assert b"is_fraud_rate" in (tmp_path / "fraud-report/cluster_rates.svg").read_bytes()

@@ -31,29 +31,29 @@ def cluster():
         yield running_cluster
 
 
-def encode_one_large_value(rows, group):
+def encode_one_large_value(rows, group, _outcome_count):
     rows = rows.astype(np.uint64)
     rows[7, 0] = 256
     return encode_rows(rows, group)
 
 
-def encode_with_more_bits(rows, group):
+def encode_with_more_bits(rows, group, _outcome_count):
     return encode_rows(rows.astype(np.uint64) * 16, group)
 
 
-def encode_one_row_less(rows, group):
+def encode_one_row_less(rows, group, _outcome_count):
     return encode_rows(rows[:-1], group)
 
 
-def encode_one_row_more(rows, group):
+def encode_one_row_more(rows, group, _outcome_count):
     return encode_rows(np.vstack([rows, rows[:1]]), group)
 
 
-def encode_with_mixed_encodings(rows, group):
+def encode_with_mixed_encodings(rows, group, _outcome_count):
     return np.vstack([encode_rows(rows, group)[:2], encode_rows(rows, group)[2:]])
 
 
-def encode_with_one_bit_flip(rows, group):
+def encode_with_one_bit_flip(rows, group, _outcome_count):
     shares = encode_rows(rows, group)
     shares[3, 34] = PRIME_FIELD.add(shares[3, 34:35], np.array([1 << 20], np.uint64))[0]
     return shares

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.lloyd.update import update_centers
+from coded_kmeans.lloyd.slot_packing import select_slots
 from coded_kmeans.mpc.conversion.owners import CoordinateDealer
 from coded_kmeans.mpc.conversion.pivot_agreement import PivotAgreement
 from coded_kmeans.planning import programs
@@ -51,7 +51,7 @@ def test_part_of_an_update_leaks_a_withheld_center_only_with_its_previous_flag()
 
 def test_neighboring_slot_leaks_a_withheld_center_unless_it_is_multiplied_by_zero():
     assert measure_update_leak(GROUP, (3,)) == 0
-    with plant_bug(update_centers, {"None] * selectors": "None] * (selectors + 1)"}):
+    with plant_bug(select_slots, {"None] * indicators": "None] * (indicators + 1)"}):
         assert measure_update_leak(GROUP, (3,)) > 0
 
 

@@ -107,9 +107,9 @@ def test_seal_without_its_holder_ends_the_wait_for_a_failing_validation(is_affec
 
 
 def test_inconsistent_upload_that_needs_a_repair_is_refused(monkeypatch):
-    def encode_inconsistent_rows(rows, group):
+    def encode_inconsistent_rows(rows, *arguments):
         defects.current_defect.set("inconsistent" if len(rows) == len(ROWS["a"]) else None)
-        return defects.encode_with_defect(rows, group)
+        return defects.encode_with_defect(rows, *arguments)
 
     monkeypatch.setattr(upload_module, "encode_rows", lambda *each: copy_context().run(encode_inconsistent_rows, *each))
     with start_recovery_cluster() as cluster:

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from coded_kmeans import JobSpec
-from coded_kmeans.api.tasks import PerturbTask, ReseedTask, SampleTask, SeedTask
+from coded_kmeans.api.tasks import CopyTask, PerturbTask, ReseedTask, SampleTask, SeedTask
 from coded_kmeans.lloyd.layout import encode_centers, encode_rows
 from coded_kmeans.lloyd.reference import Reference
 from coded_kmeans.lloyd.seeding.plan import SeedingPlan, choose_sampled_rows, count_omitted_uploads, count_sampled_rows
@@ -109,7 +109,7 @@ def run_reseeding(
 ):
     """As `run_seeding`, for a warm start whose source has these quantized `centers`, `counts` and `flags`.
 
-    It has a new holder, so a `fallback` from a file is perturbed.
+    It has a new holder, so a `fallback` from a file is perturbed. The job may have more clusters than `centers`.
     """
     history, sample = run_sampling(runner, uploads, lambda rows: call_encoder(encode_rows, rows, runner.group), True)
     release = np.column_stack([centers * (1 - flags[:, None]), flags])
@@ -117,9 +117,16 @@ def run_reseeding(
         runner.store_shares(call_encoder(encode_centers, each, runner.group)) for each in (centers, counts, release)
     ]
     fallback_name = fallback and runner.store_shares(call_encoder(encode_centers, fallback[0], runner.group))
+    if added_count := runner.parameters.cluster_count - len(centers):
+        task = CopyTask(runner.parameters, names[0], names[2], names[1], fallback_name or names[0], added_count)
+        history.append((task, copies := runner.run_task(task)))
+        names, fallback_name = (
+            [copies[kind] for kind in ("centers", "counts", "release")],
+            fallback and copies["fallback"],
+        )
     perturbs_fallback = not fallback or fallback.is_from_file
-    options = projects_centers and perturbs_fallback, fallback_name, perturbs_fallback, 10
-    splits = list_reseeding_splits(runner.layout, SeedingPlan(*sample[:2]), 1, projects_centers)
+    options = projects_centers and perturbs_fallback, fallback_name, perturbs_fallback, 10, True, added_count
+    splits = list_reseeding_splits(runner.layout, SeedingPlan(*sample[:2], added_count), 1, projects_centers)
     for first, end in itertools.pairwise([0, *splits, None]):
         task = ReseedTask(*sample, *names, minimum_source_count, first, end, history[-1][1].get("seeding"), *options)
         history.append((task, runner.run_task(task)))

@@ -77,6 +77,17 @@ def test_flags_are_inherited_and_a_higher_threshold_flags_all(cluster, source, r
     assert finish_job(cluster, cluster.admin.create_job(job), NEXT_ROWS, expected).is_withheld.sum() == withheld_count
 
 
+def test_higher_cluster_count_keeps_the_indexes_and_reseeds_the_added_clusters(cluster, source, tmp_path):
+    job = create_job(5, initial_centers_from_job=source[0])
+    patterns = np.repeat([[10, 200], [200, 10]], 6, axis=0) + np.arange(12)[:, None] % 3
+    uploads = {holder: np.vstack([rows, patterns]) for holder, rows in SOURCE_ROWS.items()}
+    expected = load_source_state(tmp_path, job, create_job(3), list(SOURCE_ROWS), source[1], uploads)
+    finish_job(cluster, cluster.admin.create_job(job), uploads, expected)
+    rows = np.vstack(list(SOURCE_ROWS.values()))
+    np.testing.assert_array_equal(expected.assign(rows), source[1].assign(rows))
+    assert sorted(expected.released_quantized_centers[3:].tolist()) == [[11, 201], [201, 11]]
+
+
 def test_withheld_center_continues_its_cluster(cluster, source):
     job, uploads = create_job(3, initial_centers_from_job=source[0]), {"b": np.array([[240, 240], [255, 230], [0, 0]])}
     expected = continue_reference(job, source[1], uploads)
@@ -227,7 +238,8 @@ def test_name_means_the_newest_job_that_has_succeeded(cluster):
 @pytest.mark.parametrize(
     ("options", "message"),
     [
-        ({"cluster_count": 4}, "cluster_count is 4, but 3 in job"),
+        ({"cluster_count": 2}, "cluster_count is 2, but 3 in job"),
+        ({"cluster_count": 1024}, "cluster_count 1024 adds at most 256 clusters"),
         ({"feature_count": 3}, "feature_count is 3, but 2 in job"),
         ({"feature_names": ["x", "y"]}, "feature_names is set, but not set in job"),
         ({"precision_bits": 9, "upper_bounds": 255}, "precision_bits is 9, but 8 in job"),

@@ -10,6 +10,7 @@ from typing import Annotated, Any, Literal, Self, TypeVar
 import msgspec
 
 from coded_kmeans.api.holder_minimums import HolderCount, HolderMinimums, ReleaseSize
+from coded_kmeans.api.outcome_consent import Epsilon, OutcomeConsent
 from coded_kmeans.api.shapes import Shape
 from coded_kmeans.api.sites import Site
 from coded_kmeans.coding.group import GroupParameters, choose_groups
@@ -284,6 +285,9 @@ class Profile(Credentials, frozen=True, kw_only=True):
 
     minimum_holder_count: HolderCount | None = None
     minimum_release_size: ReleaseSize | None = None
+    allowed_outcome_names: tuple[str, ...] | None = None
+    """The holder uploads to no job that has another outcome."""
+    maximum_statistics_epsilon: Epsilon | None = None
     site: str | None = None
     """The site in whose network the client runs. It then connects to that site's private addresses."""
 
@@ -298,6 +302,10 @@ class Profile(Credentials, frozen=True, kw_only=True):
     @property
     def minimums(self) -> HolderMinimums:
         return HolderMinimums(self.minimum_holder_count or 1, self.minimum_release_size or 1)
+
+    @property
+    def outcome_consent(self) -> OutcomeConsent:
+        return OutcomeConsent(self.allowed_outcome_names or (), self.maximum_statistics_epsilon)
 
 
 class ServiceConfig(Credentials, frozen=True, kw_only=True):

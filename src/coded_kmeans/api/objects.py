@@ -24,6 +24,8 @@ ObjectKind: TypeAlias = Literal[
     "fallback",
     "labels",
     "totals",
+    "outcomes",
+    "statistics",
     "sample",
     "seeding",
     "mask",
@@ -47,6 +49,8 @@ VALIDATED_SHARE_KINDS: tuple[ObjectKind, ...] = (
     "fallback",
     "labels",
     "totals",
+    "outcomes",
+    "statistics",
     "sample",
     "seeding",
 )

@@ -87,6 +87,8 @@ class WarmStart(msgspec.Struct, frozen=True, kw_only=True):
     """The source's `Commit.fallback`."""
     is_fallback_from_file: bool = False
     """Whether `fallback` may have centers of a file, which no warm start has perturbed since."""
+    added_cluster_count: int = 0
+    """The job's `cluster_count` less the source's."""
 
     @property
     def object_names(self) -> tuple[str, str | None, str | None, str | None]:
@@ -264,10 +266,12 @@ class Commit(msgspec.Struct, frozen=True):
     """The job's `ended_at`, in its last commit."""
     fallback: str | None = None
     """The home group's object with the job's fallback centers, for a warm start. It is never served."""
+    statistics: str | None = None
+    """The home group's object with the noisy statistics of the clusters, in the last commit of a job with outcomes."""
 
     def get_home_objects(self) -> dict[ShareKind, str | None]:
         """Return the objects that only the home group has. Each kind is also the name of its field."""
-        return {"counts": self.counts, "fallback": self.fallback}
+        return {"counts": self.counts, "fallback": self.fallback, "statistics": self.statistics}
 
     @property
     def object_names(self) -> list[str]:

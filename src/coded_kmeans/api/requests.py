@@ -27,6 +27,7 @@ TaskKind: TypeAlias = Literal[
     "gather",
     "update",
     "scatter",
+    "statistics",
     "validate",
     "sample",
     "compare",
@@ -198,6 +199,8 @@ class ResultLocation(Message, frozen=True):
     """That of `groups`."""
     transfer_id: str | None = None
     """Of the `ResultTransfer` that names the objects, if the job had another shape."""
+    size_step_bits: int = 0
+    """Of the rounding of the sizes in the job's statistics."""
 
 
 # Requests to a coordinator, from an administrator.

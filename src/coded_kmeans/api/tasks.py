@@ -20,6 +20,7 @@ class AssignTask(Message, frozen=True, tag="assign"):
     """None in an early batch, which starts before its centers exist. An `InputDecision` then names them."""
     needs_labels: bool
     needs_totals: bool
+    """Without them, the pass is the last. It then sums the job's outcomes, if there are any."""
     masks: tuple[str, ...] = ()
     """The stored masks that the attempt consumes. They are no `inputs`, because nothing waits for them."""
     mask_format: MaskFormat | None = None
@@ -40,10 +41,11 @@ class JoinTask(Message, frozen=True, tag="join"):
     totals: tuple[str, ...]
     holder_count: int
     """As in TransferPart."""
+    outcomes: tuple[str, ...] = ()
 
     @property
     def inputs(self) -> tuple[str, ...]:
-        return self.labels + self.totals
+        return self.labels + self.totals + self.outcomes
 
 
 class UpdateTask(Message, frozen=True, tag="update"):
@@ -66,10 +68,26 @@ class UpdateTask(Message, frozen=True, tag="update"):
         return (self.centers, *self.totals, *filter(None, [self.release]))
 
 
+class StatisticsTask(Message, frozen=True, tag="statistics"):
+    """Computes the released statistics from the exact `outcomes`. Every attempt gets the same values."""
+
+    parameters: JobParameters
+    row_count: int
+    outcomes: tuple[str, ...]
+    size_step_bits: int
+    cluster_range: tuple[int, int]
+    previous: str | None = None
+    """The output of the task for the clusters before `cluster_range`. The later clusters are zero in each output."""
+
+    @property
+    def inputs(self) -> tuple[str, ...]:
+        return (*self.outcomes, *filter(None, [self.previous]))
+
+
 class TransferPart(msgspec.Struct, frozen=True):
     """One output of a transfer: the sum of `inputs`, or for rows their concatenation, of `block_count` blocks."""
 
-    kind: Literal["totals", "centers", "release", "rows"]
+    kind: Literal["totals", "outcomes", "centers", "release", "rows"]
     inputs: tuple[str, ...]
     block_count: int = 1
     holder_count: int = 0
@@ -197,6 +215,8 @@ class ReseedTask(Message, frozen=True, tag="reseed"):
     large_cluster_size: int = 0
     """An unflagged center with at least this count becomes the job's fallback center."""
     uses_masks: bool = True
+    added_cluster_count: int = 0
+    """The last clusters, which the source lacks. Each takes the row of one further round."""
 
     @property
     def inputs(self) -> tuple[str, ...]:
@@ -236,6 +256,8 @@ class CopyTask(Message, frozen=True, tag="copy"):
     release: str | None
     counts: str | None = None
     fallback: str | None = None
+    added_cluster_count: int = 0
+    """The copies end with zeros for so many clusters."""
 
     @property
     def inputs(self) -> tuple[str, ...]:
@@ -308,5 +330,5 @@ def describe_missing_checksum(name: str) -> str:
 
 SlicedTask: TypeAlias = AssignTask | ValidateTask | PrepareTask
 StartTask: TypeAlias = SampleTask | OrderTask | PackTask | SeedTask | ReseedTask | PerturbTask | CopyTask
-JobTask: TypeAlias = AssignTask | JoinTask | UpdateTask | TransferTask | ValidateTask | StartTask
+JobTask: TypeAlias = AssignTask | JoinTask | UpdateTask | StatisticsTask | TransferTask | ValidateTask | StartTask
 Task: TypeAlias = JobTask | PrepareTask | RepairTask | ResultTransferTask

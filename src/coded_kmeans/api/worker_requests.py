@@ -32,6 +32,14 @@ class ReadCenters(Message, frozen=True):
     """As `ResultLocation.transfer_id`. All workers thus answer from one sharing, whichever shape they are in."""
 
 
+class ReadStatistics(Message, frozen=True):
+    """As ReadCenters, for the final iteration of a job with outcomes. Only the workers of group 0 have a share."""
+
+    job_id: JobId
+    iteration: int
+    transfer_id: TransferId | None = None
+
+
 class ReadLabels(Message, frozen=True):
     """As ReadCenters, for the caller's segments in this worker's group. The payload is one (bit, block) array."""
 
@@ -71,5 +79,12 @@ class WorkerMetrics(Message, frozen=True):
 
 
 WorkerRequest: TypeAlias = (
-    StoreShare | ReadCenters | ReadLabels | ConfirmRevocations | GetMetrics | GetConfiguration | StoreConfiguration
+    StoreShare
+    | ReadCenters
+    | ReadStatistics
+    | ReadLabels
+    | ConfirmRevocations
+    | GetMetrics
+    | GetConfiguration
+    | StoreConfiguration
 )

@@ -8,16 +8,13 @@ from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder, Wire, Word
 from coded_kmeans.circuits.schedule import Circuit, compile_circuit
 
 
-@functools.lru_cache(8)
-def build_shallow_division_circuit(bit_count: int, quotient_bits: int) -> Circuit:
+def divide_words(builder: CircuitBuilder, numerator: Word, divisor: Word, quotient_bits: int) -> Word:
     """Return `numerator // divisor`, or all ones if the divisor is 0.
 
-    Both inputs have `bit_count` bits. Other divisors need `numerator < divisor << quotient_bits < 2**bit_count`.
+    Other divisors need `numerator < divisor << quotient_bits < 2**len(numerator)`.
     Each step subtracts one, two and three times the divisor side by side, and keeps the lowest remainder.
     """
-    builder = CircuitBuilder(2 * bit_count)
-    numerator, divisor = builder.split_inputs(bit_count)
-    width, end = bit_count - quotient_bits, quotient_bits + quotient_bits % 2
+    width, end = len(numerator) - quotient_bits, quotient_bits + quotient_bits % 2
     single, double = [*divisor[:width], ZERO, ZERO], [ZERO, *divisor[:width], ZERO]
     inverted_triple, _ = subtract_words(builder, list(map(builder.add_not, single)), double)
     multiples = single, double, list(map(builder.add_not, inverted_triple))
@@ -30,4 +27,12 @@ def build_shallow_division_circuit(bit_count: int, quotient_bits: int) -> Circui
         candidates = list(zip(is_digit, [shifted, *differences], strict=True))
         remainder = [builder.add_products((flag, word[bit]) for flag, word in candidates) for bit in range(width)]
         quotient[:0] = builder.add_xor(is_digit[1], is_digit[3]), fits[1]
-    return compile_circuit(builder, quotient[:quotient_bits])
+    return quotient[:quotient_bits]
+
+
+@functools.lru_cache(8)
+def build_shallow_division_circuit(bit_count: int, quotient_bits: int) -> Circuit:
+    """Return `divide_words` of a numerator and a divisor of `bit_count` bits."""
+    builder = CircuitBuilder(2 * bit_count)
+    numerator, divisor = builder.split_inputs(bit_count)
+    return compile_circuit(builder, divide_words(builder, numerator, divisor, quotient_bits))

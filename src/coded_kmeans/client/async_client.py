@@ -22,6 +22,7 @@ from coded_kmeans.api.config import ClusterConfig, Profile, load_config
 from coded_kmeans.api.holder_minimums import NO_MINIMUMS, HolderMinimums
 from coded_kmeans.api.job_references import IDENTIFIER_RULE, JobAction, describe_job, parse_job_reference
 from coded_kmeans.api.messages import Done, Encoding, GetRevision, Revision
+from coded_kmeans.api.outcome_consent import NO_CONSENT, OutcomeConsent
 from coded_kmeans.api.requests import JobStatus, JobSummary, TaskTiming
 from coded_kmeans.api.upload_requests import (
     ListUploads,
@@ -43,6 +44,7 @@ from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.fingerprint_key import load_fingerprint_key
 from coded_kmeans.client.job_file import JobSpec, load_job
+from coded_kmeans.client.report.changes import check_comparable
 from coded_kmeans.client.report.summary import Report, create_report
 from coded_kmeans.client.required_holders import check_required_holders
 from coded_kmeans.client.result import Result, check_result_directory
@@ -86,7 +88,7 @@ class AsyncClient:
     `fingerprint_key` is a secret of the holder. It must be the same for an upload and its retry.
     `revocation_file` keeps the revocations that the client learns for later processes.
     With `configurations`, the client follows the signed changes of `cluster`.
-    The holder's rows take part in no job that is below `minimums`.
+    The holder's rows take part in no job that is below `minimums`, or that exceeds its `outcome_consent`.
     A `job_id` argument may also be NAME@YYYY-MM-DD, a bare name or `latest`; see `find_job`.
     """
 
@@ -100,10 +102,11 @@ class AsyncClient:
         revocation_file: Path | None = None,
         minimums: HolderMinimums = NO_MINIMUMS,
         configurations: ProfileConfigurations | None = None,
+        outcome_consent: OutcomeConsent = NO_CONSENT,
     ) -> None:
         self._session = Session(cluster, network, timeout_seconds, revocation_file, configurations)
         self._coordinators, self._peer_certificates = self._session.coordinator_pool, network.peer_certificates
-        self._uploader = Uploader(self._session, fingerprint_key, minimums)
+        self._uploader = Uploader(self._session, fingerprint_key, minimums, outcome_consent)
         self._profile: Path | None = None
 
     @classmethod
@@ -121,6 +124,7 @@ class AsyncClient:
             revocation_file=get_revocation_path(key_path),
             minimums=credentials.minimums,
             configurations=configurations,
+            outcome_consent=credentials.outcome_consent,
         )
         client._profile = Path(profile).absolute()
         return client
@@ -335,7 +339,7 @@ class AsyncClient:
         if refusal:
             raise RefusedError(refusal)
         status = await self.get_status(job_id)
-        self._uploader.minimums.check_job(job_id, status.parameters)
+        self._uploader.check_job(job_id, status.parameters)
         sources = await asyncio.to_thread(open_job_sources, data, status.parameters, status.column_digest)
         return await asyncio.to_thread(check_sources, sources, status.parameters, allow_duplicate=allow_duplicate)
 
@@ -396,30 +400,40 @@ class AsyncClient:
         *,
         record_count: int | None = None,
         iteration: int | None = None,
+        previous: Result | str | os.PathLike[str] | None = None,
         on_progress: ProgressCallback | None = None,
     ) -> Report:
         """Return this holder's cluster sizes and the convergence up to `iteration`, by default the latest one.
 
         `data` is one of this holder's uploads. It is verified as by `verify_result`, and adds its inertia.
+        `previous` is this holder's download of another job, or its directory. It adds the changes since that job.
         """
         if data is None and record_count is not None:
             raise InvalidInputError("record_count needs data")
         data = None if data is None else attach_record_count(data, record_count)
         job_id = await self._resolve_job(job_id, "read")
         iteration = None if iteration is None else _convert_index("iteration", iteration)
-        upload_name = totals = None
+        upload_name = totals = source_job_id = None
+        if previous is not None:
+            previous = previous if isinstance(previous, Result) else await asyncio.to_thread(Result.load, previous)
+            status = await self.get_status(job_id)
+            check_comparable(status.parameters, previous)
+            source_job_id = status.source_job_id
         if data is not None:
             result = await self.download(job_id, iteration=iteration)
             verification, iteration = await self._prepare_verification(result, data, None), result.iteration
             upload_name, totals = await verification.run_in_thread(verification.compute_totals)
         history = await download_history(self._session, job_id, iteration, on_progress or _ignore_event)
-        return create_report(history, upload_name, totals)
+        return create_report(history, upload_name, totals, previous, source_job_id)
 
     @run_as_operation
     async def download(
         self, job_id: str, *, iteration: int | None = None, on_progress: ProgressCallback | None = None
     ) -> Result:
-        """Return the centers and this holder's labels of `iteration`, by default the latest committed one."""
+        """Return the centers and this holder's labels of `iteration`, by default the latest committed one.
+
+        The final iteration of a job with outcomes also has `cluster_statistics`.
+        """
         job_id = await self._resolve_job(job_id, "read")
         iteration = None if iteration is None else _convert_index("iteration", iteration)
         return await download_result(self._session, job_id, iteration, on_progress or _ignore_event)

@@ -27,7 +27,7 @@ from coded_kmeans.client.sources.source_files import hash_column_names
 from coded_kmeans.client.withheld_centers import replace_withheld_centers
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import MAX_CLUSTER_COUNT, MAX_FEATURE_COUNT, check_parameters
-from coded_kmeans.lloyd.parameters import DEFAULT_MAXIMUM_CLIPPED_FRACTION, JobParameters
+from coded_kmeans.lloyd.parameters import DEFAULT_MAXIMUM_CLIPPED_FRACTION, DEFAULT_STATISTICS_EPSILON, JobParameters
 from coded_kmeans.lloyd.quantization import NUMERIC_KINDS, check_rows, dequantize_centers, quantize_rows
 from coded_kmeans.lloyd.transforms import TransformTable, have_same_units, parse_transforms
 
@@ -77,6 +77,8 @@ class JobSpec:
         seed: int = 0,
         initial_centers_from_job: str | None = None,
         minimum_holder_count: int = 1,
+        outcome_names: Sequence[str] = (),
+        statistics_epsilon: float = DEFAULT_STATISTICS_EPSILON,
     ) -> Self:
         """Validate the arguments. Each bound is a number or one number per feature.
 
@@ -126,6 +128,8 @@ class JobSpec:
             expected_row_count=expected_row_count,
             transforms=parse_transforms(transforms, feature_names, feature_count),
             seed=_convert_integer("seed", seed),
+            outcome_names=_convert_value("outcome_names", outcome_names, tuple[str, ...], "a list of strings"),
+            statistics_epsilon=_convert_number("statistics_epsilon", statistics_epsilon),
         )
         check_parameters(parameters)
         valid_centers = None if centers is None else _validate_centers(centers, parameters)
@@ -183,6 +187,8 @@ class JobFile(msgspec.Struct, forbid_unknown_fields=True):
     seed: int = 0
     initial_centers_from_job: str | None = None
     minimum_holder_count: int = 1
+    outcome_names: tuple[str, ...] = ()
+    statistics_epsilon: float = DEFAULT_STATISTICS_EPSILON
 
 
 def load_job(path: str | os.PathLike[str]) -> JobSpec:

@@ -19,6 +19,15 @@ from numpy.typing import NDArray
 from coded_kmeans.api.job_references import compute_job_date
 from coded_kmeans.api.requests import JobSummary
 from coded_kmeans.client.center_estimates import Prediction, Predictor, UploadStatistics, estimate_centers
+from coded_kmeans.client.cluster_statistics import (
+    STATISTICS_NAME,
+    Columns,
+    ReleasedStatistics,
+    check_rate_names,
+    compute_columns,
+    format_rate_name,
+    format_statistics,
+)
 from coded_kmeans.client.job_file import JobSpec, load_job
 from coded_kmeans.client.output_directory import StagedFiles, check_outside_inputs, replace_files, report_write_errors
 from coded_kmeans.client.saved_result import (
@@ -55,7 +64,7 @@ LABEL_DIRECTORY_NAME = "labels"
 LABEL_TABLE_NAME = "labels.parquet"
 INPUT_UNIT_CENTERS_NAME = "centers_in_input_units.npy"
 CENTER_NAMES = "centers.npy", "quantized_centers.npy", INPUT_UNIT_CENTERS_NAME
-DOWNLOAD_NAMES = *CENTER_NAMES, LABELS_NAME, LABEL_TABLE_NAME, ESTIMATES_NAME
+DOWNLOAD_NAMES = *CENTER_NAMES, LABELS_NAME, LABEL_TABLE_NAME, ESTIMATES_NAME, STATISTICS_NAME
 VERIFICATION_HINT = "for private estimates, download with --verify (verify_result) and the uploaded rows"
 
 
@@ -80,6 +89,8 @@ class Result:
     """Of the column names of the job's uploads, if they were tables that were matched by position."""
     statistics_by_upload: dict[str, UploadStatistics] = field(default_factory=dict, repr=False)
     """Private. If a center is withheld, `verify_result` adds the upload that it has verified."""
+    released_statistics: ReleasedStatistics | None = field(default=None, repr=False)
+    """The source of `cluster_statistics`."""
 
     @classmethod
     def load(cls, directory: str | os.PathLike[str], *, job: JobSpec | str | os.PathLike[str] | None = None) -> Self:
@@ -99,6 +110,7 @@ class Result:
             labels_=saved.labels,
             labels_by_upload=dict(zip(row_counts, split_labels(saved.labels, list(row_counts.values())), strict=True)),
             column_digest=saved.summary.column_digest,
+            released_statistics=saved.summary.statistics,
         )
         if result.withheld_clusters:
             add_saved_statistics(result, Path(directory))
@@ -108,6 +120,20 @@ class Result:
     def own_cluster_fractions(self) -> NDArray[np.float64]:
         """By cluster, the part of this holder's uploaded rows that has its label. Withheld clusters are included."""
         return count_labels(self.labels_, self.parameters.cluster_count) / len(self.labels_)
+
+    @cached_property
+    def cluster_statistics(self) -> Columns | None:
+        """The columns of cluster_statistics.csv by name, in the final iteration of a job with outcomes.
+
+        They describe the rows of all holders, and are noisy and rounded.
+        """
+        return compute_columns(self.released_statistics, self.parameters) if self.released_statistics else None
+
+    @property
+    def pooled_rates(self) -> dict[str, NDArray[np.float64]]:
+        """The columns of `cluster_statistics` that are rates, such as `is_fraud_rate`."""
+        columns = self.cluster_statistics
+        return {name: columns[name] for name in map(format_rate_name, self.parameters.outcome_names) if columns}
 
     @property
     def withheld_clusters(self) -> list[int]:
@@ -149,13 +175,11 @@ class Result:
 
         `is_center_estimated` marks the labels of withheld clusters, and `is_label_uncertain` those that this holder's
         verified rows do not support. Both are false in every row if no center is withheld.
+        The `pooled_rates` of the row's cluster follow. `data` needs no outcome column.
         """
         import pyarrow as pa  # Importing pyarrow is slow.
 
-        from coded_kmeans.client.score_tables import create_score_tables
-
-        predictions, metadata = self._score_rows(data, record_count, id_column), create_table_metadata(self)
-        return pa.concat_tables(create_score_tables(predictions, self.own_cluster_fractions, id_column, metadata))
+        return pa.concat_tables(self._create_score_tables(self._score_rows(data, record_count, id_column), id_column))
 
     def save_scores(
         self,
@@ -166,16 +190,21 @@ class Result:
         record_count: int | None = None,
     ) -> int:
         """Stream the table of `score` to a Parquet file, which changes only on success. Return the row count."""
-        from coded_kmeans.client.score_tables import create_score_tables, write_score_tables
+        from coded_kmeans.client.score_tables import write_score_tables
 
         if (path := Path(output_file)).suffix.lower() != ".parquet":
             raise InvalidInputError(f"{path}: the output file must end in .parquet")
-        predictions, metadata = self._score_rows(data, record_count, id_column), create_table_metadata(self)
+        tables = self._create_score_tables(self._score_rows(data, record_count, id_column), id_column)
         check_outside_inputs(path, data)
         with report_write_errors(path):
-            return write_score_tables(
-                create_score_tables(predictions, self.own_cluster_fractions, id_column, metadata), path
-            )
+            return write_score_tables(tables, path, self.pooled_rates)
+
+    def _create_score_tables(self, predictions: Iterable[Prediction], id_column: str | None) -> Iterator["pa.Table"]:
+        from coded_kmeans.client.score_tables import create_score_tables
+
+        check_rate_names(id_column, self.parameters)
+        metadata = create_table_metadata(self)
+        return create_score_tables(predictions, self.own_cluster_fractions, id_column, metadata, self.pooled_rates)
 
     def _score_rows(
         self, data: UploadData, record_count: int | None, id_column: str | None = None
@@ -301,7 +330,7 @@ def replace_download_files(
     details["parameters"] = msgspec.to_builtins(result.parameters)
     centers = result.cluster_centers_, result.quantized_centers
     with replace_result_files(
-        directory, result.parameters, result.iteration, *centers, cancellation, **details
+        directory, result.parameters, result.iteration, *centers, result.released_statistics, cancellation, **details
     ) as files:
         yield files
         with files.create_file(LABELS_NAME) as file:
@@ -320,6 +349,7 @@ def replace_result_files(
     iteration: int,
     centers: NDArray[np.float64],
     quantized_centers: NDArray[np.int64],
+    statistics: ReleasedStatistics | None = None,
     cancellation: threading.Event | None = None,
     /,
     **details: object,
@@ -350,6 +380,10 @@ def replace_result_files(
         for name, array in arrays.items():
             with files.create_file(name) as file:
                 _write_array(file, array)
+        if statistics:
+            details["statistics"] = msgspec.to_builtins(statistics)
+            with files.create_file(STATISTICS_NAME) as file:
+                file.write(format_statistics(compute_columns(statistics, parameters)))
         with files.create_file("result.json") as file:
             file.write(f"{json.dumps(summary | details, indent=2)}\n".encode())
 
@@ -381,9 +415,12 @@ def _list_previous_names(directory: Path, is_download: bool) -> list[str]:
     try:
         summary = read_summary(directory)
     except InvalidInputError:  # An interrupted writer leaves a result without result.json.
-        return [*names, INPUT_UNIT_CENTERS_NAME] if (directory / "quantized_centers.npy").exists() else names
+        is_result = (directory / "quantized_centers.npy").exists()
+        return [*names, INPUT_UNIT_CENTERS_NAME, STATISTICS_NAME] if is_result else names
     if summary.transforms:
         names.append(INPUT_UNIT_CENTERS_NAME)
+    if summary.statistics:
+        names.append(STATISTICS_NAME)
     if summary.has_label_table and (directory / LABEL_TABLE_NAME).is_dir():  # It was saved again, in partitions.
         names.append(LABEL_TABLE_NAME)
     if summary.uploads:

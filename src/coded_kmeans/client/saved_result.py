@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from coded_kmeans.api.requests import JobState, JobSummary
 from coded_kmeans.client.center_estimates import UploadStatistics
+from coded_kmeans.client.cluster_statistics import ReleasedStatistics
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.layout import WITHHELD
 from coded_kmeans.lloyd.limits import check_parameters
@@ -42,6 +43,7 @@ class ResultSummary(msgspec.Struct, kw_only=True):
     """The names in labels/ that `simulate` or `reference` wrote. Releases before 0.4.0 do not list them."""
     has_label_table: bool | None = None
     """Whether the download wrote labels.parquet. Releases before 0.4.0 do not record it, so theirs may have."""
+    statistics: ReleasedStatistics | None = None
     job_id: str = ""
     job_name: str | None = None
     job_state: JobState | None = None
@@ -110,6 +112,8 @@ def read_saved_result(directory: Path, fallback_parameters: JobParameters | None
         raise InvalidInputError(
             f"{directory}: the centers do not match the job's feature_names, transforms, bounds and precision_bits"
         )
+    if summary.statistics and not summary.statistics.matches_job(parameters):
+        raise InvalidInputError(f"{directory}: the statistics do not match the job's cluster_count and outcome_names")
     if labels.min() < 0 or labels.max() >= parameters.cluster_count:
         raise InvalidInputError(f"{directory / 'labels.npy'}: labels must be from 0 to {parameters.cluster_count - 1}")
     return SavedResult(summary, parameters, centers, quantized_centers, labels)

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from coded_kmeans.client.sources.outcome_columns import drop_outcomes
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import create_transformer
 from coded_kmeans.lloyd.layout import WITHHELD
@@ -35,6 +36,8 @@ class ScoredBlock(NamedTuple):
     """WITHHELD if no center is released."""
     distances: NDArray[np.float64]
     """Euclidean, in transformed units, of rows that are neither clipped nor quantized. NaN if no center is released."""
+    input_rows: NDArray[Any]
+    """As the source has yielded them, with any outcomes."""
 
 
 def count_labels(labels: NDArray[np.int32], cluster_count: int) -> NDArray[np.int64]:
@@ -85,7 +88,8 @@ class Scorer:
         for source, blocks in zip(sources, read_blocks(sources, self._parameters, id_column), strict=True):
             row_index, transformer = 0, create_transformer(source, self._parameters)
             for rows, ids in blocks:
-                yield ScoredBlock(source.name, row_index, ids, *self._score_rows(rows, transformer, source, row_index))
+                scores = self._score_rows(drop_outcomes(rows, self._parameters), transformer, source, row_index)
+                yield ScoredBlock(source.name, row_index, ids, *scores, rows)
                 row_index += len(rows)
 
     def _score_rows(

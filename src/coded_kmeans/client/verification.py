@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from coded_kmeans.api.upload_requests import StoredUpload
 from coded_kmeans.client.center_estimates import StatisticsCollector
+from coded_kmeans.client.cluster_statistics import check_rate_names
 from coded_kmeans.client.output_directory import check_cancellation
 from coded_kmeans.client.result import (
     LABEL_TABLE_NAME,
@@ -25,7 +26,9 @@ from coded_kmeans.client.result import (
     escape_file_name,
     replace_download_files,
 )
+from coded_kmeans.client.score_tables import select_rates
 from coded_kmeans.client.scoring import DistanceTotals, ScoredBlock, Scorer
+from coded_kmeans.client.sources.outcome_columns import append_outcomes
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import (
     RowHasher,
@@ -73,6 +76,7 @@ class Verification:
     def run(self, output_directory: str | os.PathLike[str] | None) -> str:
         """Return the name of the upload that has the rows. `output_directory` changes only after the verification."""
         check_id_column(self.id_column, output_directory)
+        check_rate_names(self.id_column, self.result.parameters)
         if output_directory is None:
             return self._verify_rows(None, None)
         with (
@@ -102,11 +106,12 @@ class Verification:
         mismatch_counts = dict.fromkeys(labels_by_upload, 0)
         scorer = Scorer(self.result.parameters, self.result.quantized_centers)
         collector = StatisticsCollector(self.result.quantized_centers, downloaded_labels)
+        dictionary_names = [*DICTIONARY_COLUMN_NAMES, *self.result.pooled_rates]
         hasher, digest, end, writer = RowHasher(), b"", 0, None
         with ExitStack() as stack:
             for block in scorer.score_sources(self.sources, self.id_column):
                 check_cancellation(self.cancellation)
-                digest, labels = hasher.add_rows(block.quantized_rows), block.labels
+                digest, labels = hasher.add_rows(self._append_outcomes(block)), block.labels
                 start, end = end, end + len(labels)
                 downloaded = downloaded_labels[start:end]
                 np.copyto(labels[: len(downloaded)], downloaded, where=np.isin(downloaded, withheld_clusters))
@@ -123,7 +128,7 @@ class Verification:
                 if table_file is not None:
                     table = self._build_table(block, is_withheld)
                     writer = writer or stack.enter_context(
-                        pq.ParquetWriter(table_file, table.schema, use_dictionary=DICTIONARY_COLUMN_NAMES)
+                        pq.ParquetWriter(table_file, table.schema, use_dictionary=dictionary_names)
                     )
                     writer.write_table(table)
         upload_name = self._find_upload(digest, end)
@@ -135,6 +140,10 @@ class Verification:
         if withheld_clusters:
             self.result.statistics_by_upload[upload_name] = collector.compute_statistics()
         return upload_name
+
+    def _append_outcomes(self, block: ScoredBlock) -> NDArray[np.uint32]:
+        parameters = self.result.parameters
+        return append_outcomes(block.quantized_rows, block.input_rows, parameters, block.source_name, block.row_index)
 
     def _find_downloaded_labels(self) -> NDArray[np.int32]:
         """Among several uploads, that of the rows is found by an additional pass."""
@@ -152,7 +161,8 @@ class Verification:
         values = block.labels, names, row_indexes, block.distances, is_withheld, fractions[block.labels]
         id_columns = {} if self.id_column is None else {self.id_column: block.ids}
         metadata = create_table_metadata(self.result)
-        return pa.table(id_columns | dict(zip(LABEL_COLUMN_NAMES, values, strict=True)), metadata=metadata)
+        columns = id_columns | dict(zip(LABEL_COLUMN_NAMES, values, strict=True))
+        return pa.table(columns | select_rates(self.result.pooled_rates, block.labels), metadata=metadata)
 
     def _find_upload(self, digest: bytes, row_count: int) -> str:
         job_id = self.result.job_id

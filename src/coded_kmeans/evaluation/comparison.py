@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.client.result import Result
+from coded_kmeans.client.sources.outcome_columns import drop_outcomes
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import create_transformer
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
@@ -37,10 +38,11 @@ class Comparison:
 
 
 def read_chunks(job: JobSpec, *sources: RowSource) -> Iterator[NDArray[Any]]:
-    """Yield the rows of `sources` in transformed units, in chunks of bounded size."""
+    """Yield the features of `sources` in transformed units, in chunks of bounded size."""
     for source in sources:
         chunks = source.read_chunks(CHUNK_VALUE_COUNT // job.parameters.feature_count)
-        yield from map(create_transformer(source, job.parameters).transform_rows, chunks)
+        features = (drop_outcomes(chunk, job.parameters) for chunk in chunks)
+        yield from map(create_transformer(source, job.parameters).transform_rows, features)
 
 
 def list_uploads(job: JobSpec, sources: Sequence[RowSource]) -> list[Upload]:

@@ -1,8 +1,12 @@
 """The temporary cluster of `demo`, `simulate` and `benchmark`."""
 
+import tomllib
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
+from pathlib import Path
+
+import tomli_w
 
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.client.result import Result
@@ -56,6 +60,11 @@ class LocalClusterOptions:
             yield cluster
 
 
+def allow_outcomes(profile: Path, outcome_names: Sequence[str]) -> None:
+    keys = tomllib.loads(profile.read_text(encoding="utf-8")) | {"allowed_outcome_names": outcome_names}
+    profile.write_text(tomli_w.dumps(keys), encoding="utf-8")
+
+
 def simulate_holders(
     options: LocalClusterOptions, job: JobSpec, sources: Sequence[RowSource], show_progress: ProgressDisplay
 ) -> tuple[list[Result], list[Comparison]]:
@@ -63,6 +72,8 @@ def simulate_holders(
     with options.start_cluster(len(sources), show_progress) as cluster:
         profile_directory = cluster.directory / "profiles"
         holders = create_holders(profile_directory, sources)
+        for holder in holders if job.parameters.outcome_names else ():
+            allow_outcomes(holder.profile, job.parameters.outcome_names)
         with Client(profile_directory / ADMINISTRATOR_PROFILE_NAME) as client:
             job_id = client.create_job(replace(job, cutoff=None, required_holders=(), minimum_holder_count=1))
             upload_all(holders, job_id, show_progress)

@@ -10,6 +10,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from coded_kmeans.client.cluster_statistics import STATISTICS_NAME, ReleasedStatistics
 from coded_kmeans.client.job_file import JobSpec, get_centers_path, load_job, open_job_file
 from coded_kmeans.client.result import (
     CENTER_NAMES,
@@ -76,7 +77,7 @@ def load_inputs(
     job = load_job(job_file)
     with open_job_file(job_file) as keys:
         centers_path = get_centers_path(job_file, keys)
-    check_inputs_are_kept(output_directory, CENTER_NAMES, filter(None, [centers_path, *data_paths]))
+    check_inputs_are_kept(output_directory, [*CENTER_NAMES, STATISTICS_NAME], filter(None, [centers_path, *data_paths]))
     data_paths_by_labels_path: dict[Path, Path] = {}
     for path in data_paths:
         stem = Path(os.path.abspath(path)).name if path.is_dir() else path.stem
@@ -150,6 +151,7 @@ def save_results(
     quantized_centers: NDArray[np.int64],
     inputs: Sequence[HolderInput],
     label_chunks: Iterable[Iterable[NDArray[Any]]],
+    statistics: ReleasedStatistics | None = None,
 ) -> None:
     """Save the final iteration. `label_chunks` has one stream of labels per input."""
     parameters, column_digest = job.parameters, compute_column_digest(job, inputs)
@@ -159,6 +161,7 @@ def save_results(
         parameters.iteration_count,
         centers,
         quantized_centers,
+        statistics,
         column_digest=column_digest,
         label_files=[escape_file_name(holder_input.labels_path.name) for holder_input in inputs],
     ) as files:
@@ -169,9 +172,9 @@ def save_results(
 
 
 def _count_valid_rows(job: JobSpec, sources: Sequence[RowSource]) -> int:
-    """One file without clipping can break only the rules for values, whose check needs no quantization."""
+    """One file without clipping or outcomes can break only the rules for values, whose check is faster."""
     row_count = 0
-    if len(sources) == 1 and not job.parameters.clip:
+    if len(sources) == 1 and not (job.parameters.clip or job.parameters.outcome_names):
         for chunk in read_chunks(job, *sources):
             check_rows(chunk, job.parameters, sources[0].name, row_count)
             row_count += len(chunk)

@@ -10,6 +10,7 @@ from coded_kmeans.circuits.tournament import build_argmin_circuit, build_masked_
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.lloyd.layout import CountRanges
+from coded_kmeans.lloyd.outcomes import append_key_words, select_clustered_columns, select_counted_columns
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.products import multiply_matrices
 from coded_kmeans.lloyd.sums import append_holder_weights, sum_clusters
@@ -35,6 +36,8 @@ class Assignment(NamedTuple):
 
     labels: Sharing | None
     totals: Sharing | None
+    outcomes: Sharing | None = None
+    """The object of that kind. It takes the totals' role in the last pass of a job with outcomes."""
 
 
 def _plan_copy(
@@ -106,14 +109,28 @@ def assign_rows(
     """
     batch, block_count = rows.program, rows.shape[1] // LANE_COUNT
     bit_count, column_count = parameters.score_bits, parameters.feature_count + 1
-    row_copies = create_copies(rows)
+    sums_outcomes = bool(parameters.outcome_names) and not needs_totals
+    needs_sums, row_copies = needs_totals or sums_outcomes, create_copies(rows)
     if count_ranges:
-        row_copies = [rearrange(functools.partial(append_holder_weights, count_ranges), each) for each in row_copies]
+        append_weights = functools.partial(append_holder_weights, count_ranges)
+        row_copies = [rearrange(append_weights, select_clustered_columns(each, parameters)) for each in row_copies]
+
+    def select_summed_columns(values: Sharing) -> Sharing:
+        if sums_outcomes:
+            return select_counted_columns(values, parameters)
+        return values if count_ranges else select_clustered_columns(values, parameters)
+
+    def create_result(labels: Sharing | None, sums: Sharing | None) -> Assignment:
+        if sums_outcomes and sums is not None:
+            return Assignment(labels, None, append_key_words(sums, row_copies))
+        return Assignment(labels, sums)
+
     if not parameters.label_bits:
         batch.stage = "sums"
-        return Assignment(
+        summed = map(select_summed_columns, row_copies)
+        return create_result(
             encode_constant(batch, BINARY_FIELD, 0, 0, block_count) if needs_labels else None,
-            merge_copies([reshare_slot_sum(each.sum(axis=1)[None]) for each in row_copies]) if needs_totals else None,
+            merge_copies([reshare_slot_sum(each.sum(axis=1)[None]) for each in summed]) if needs_sums else None,
         )
     if mask_format and mask_format.bit_count != bit_count:
         raise ValueError(f"{mask_format} does not fit scores of {bit_count} bits")
@@ -123,7 +140,7 @@ def assign_rows(
     program = SliceProgram(batch, len(row_copies) * slices_per_copy, len(row_copies), schedule)
     own_rows, label_masks = program.load_columns(join_copies(row_copies, slices_per_copy * width), width), None
     if mask_format:
-        masks, label_masks = load_stored_masks(program, mask_format, mask_names, slicing.mask_count, needs_totals)
+        masks, label_masks = load_stored_masks(program, mask_format, mask_names, slicing.mask_count, needs_sums)
         weights = [compute_score_weights(each, parameters) * mask_format.scale for each in create_copies(centers)]
         program.stage = "scores"
         own_weights = program.load(lambda index, *copies: copies[index // slices_per_copy], weights, weights[0])
@@ -135,11 +152,11 @@ def assign_rows(
         ]
         labels = _select_nearest(convert_in_slices(program, join_copies(scores, slices_per_copy * width), slicing))
     outputs = [reshare_bits(labels)] if needs_labels else []
-    if needs_totals:
+    if needs_sums:
         label_bits = convert_with_label_masks(labels, label_masks or compute_label_masks(program, labels.size))
-        outputs.append(sum_clusters(own_rows, label_bits, parameters.cluster_count))
+        outputs.append(sum_clusters(select_summed_columns(own_rows), label_bits, parameters.cluster_count))
     results = list(map(merge_stacked_copies, run_slices(program, outputs)))
-    return Assignment(
+    return create_result(
         results[0].swap_axes(0, 1).reshape(len(labels), -1)[:, :block_count] if needs_labels else None,
-        results[-1].sum(axis=0) if needs_totals else None,
+        results[-1].sum(axis=0) if needs_sums else None,
     )

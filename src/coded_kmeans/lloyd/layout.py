@@ -5,11 +5,13 @@ same value in every slot. All stored shares have degree D.
 """
 
 import math
+import os
 from dataclasses import dataclass
 from typing import Literal, NamedTuple, TypeAlias
 
 import numpy as np
 
+from coded_kmeans.circuits.simon import KEY_WORD_COUNT, WORD_BITS
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.coding.lagrange import Shares, get_code
 from coded_kmeans.coding.rmfe import extract_lanes
@@ -20,7 +22,9 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.lloyd.parameters import JobParameters
 
-ShareKind: TypeAlias = Literal["rows", "centers", "totals", "release", "counts", "fallback", "labels"]
+ShareKind: TypeAlias = Literal[
+    "rows", "centers", "totals", "release", "counts", "fallback", "labels", "outcomes", "statistics"
+]
 ReleaseKind: TypeAlias = Literal["release", "centers"]
 """The kinds of object that holders may download as centers. One of kind "centers" has no flags."""
 CountRanges: TypeAlias = tuple[tuple[tuple[int, int], ...], ...]
@@ -58,11 +62,16 @@ class ShareLayout:
         rows[feature + weight, block * lane], centers[center, feature], totals[center, feature + count + holder],
         release[center, feature + flag], counts[center, 1] and labels[bit, block]. Only the last totals of a job can
         count by holder. A fallback has the format of centers.
+
+        With outcomes, `encode_rows` describes further columns of the rows. The last pass then stores the exact
+        outcomes[1, center * (count + outcome) + key word], and holders download statistics[center, size + rate].
         """
         cluster_count, feature_count = self.parameters.cluster_count, self.parameters.feature_count
+        outcome_count = self.parameters.outcome_count
         match kind:
             case "rows":
-                return ObjectFormat(PRIME_FIELD, (feature_count + 1, block_count * LANE_COUNT))
+                column_count = feature_count + 1 + outcome_count + bool(outcome_count)
+                return ObjectFormat(PRIME_FIELD, (column_count, block_count * LANE_COUNT))
             case "centers" | "fallback":
                 return ObjectFormat(PRIME_FIELD, (cluster_count, feature_count))
             case "totals":
@@ -71,6 +80,10 @@ class ShareLayout:
                 return ObjectFormat(PRIME_FIELD, (cluster_count, feature_count + 1))
             case "counts":
                 return ObjectFormat(PRIME_FIELD, (cluster_count, 1))
+            case "outcomes":
+                return ObjectFormat(PRIME_FIELD, (1, cluster_count * (1 + outcome_count) + KEY_WORD_COUNT))
+            case "statistics":
+                return ObjectFormat(PRIME_FIELD, (cluster_count, 1 + outcome_count))
             case "labels":
                 return ObjectFormat(BINARY_FIELD, (self.parameters.label_bits, block_count))
 
@@ -117,17 +130,28 @@ class ShareLayout:
         return code.decode(shares, group.degree)
 
 
-def encode_rows(quantized_rows: Array, group: GroupParameters) -> Array:
-    """Return shares[worker, :] of one segment, each a flat (feature + weight, block, lane) array.
+def encode_rows(quantized_rows: Array, group: GroupParameters, outcome_count: int = 0) -> Array:
+    """Return shares[worker, :] of one segment, each a flat (feature + weight + outcome + key, block, lane) array.
 
-    The weight is 1 for a real row. Padding rows are all zero.
+    The outcomes are the last columns of `quantized_rows`. The weight is 1 for a real row. Padding rows are zero.
+    Only rows with outcomes have the key column. The sum of each of its lanes is one word of the segment's random
+    contribution to the key of the noise, which must stay secret (leak).
     """
-    row_count, feature_count = quantized_rows.shape
-    padded = np.zeros((row_count + -row_count % group.block_row_count, feature_count + 1), np.uint64)
-    padded[:row_count, :feature_count] = quantized_rows
+    row_count, feature_count = len(quantized_rows), quantized_rows.shape[1] - outcome_count
+    column_count = quantized_rows.shape[1] + 1 + bool(outcome_count)
+    padded = np.zeros((row_count + -row_count % group.block_row_count, column_count), np.uint64)
+    padded[:row_count, :feature_count] = quantized_rows[:, :feature_count]
     padded[:row_count, feature_count] = 1
-    secrets = padded.reshape(-1, group.slot_count, feature_count + 1).transpose(1, 2, 0)
+    if outcome_count:
+        padded[:row_count, feature_count + 1 : -1] = quantized_rows[:, feature_count:]
+        padded[np.arange(KEY_WORD_COUNT) * group.slot_count, -1] = draw_key_words()
+    secrets = padded.reshape(-1, group.slot_count, column_count).transpose(1, 2, 0)
     return get_code(PRIME_FIELD, group).encode(secrets.reshape(group.slot_count, -1), RandomStream())
+
+
+def draw_key_words() -> Array:
+    """Return one segment's contribution to the key of the noise, from the operating system's generator."""
+    return np.frombuffer(os.urandom(KEY_WORD_COUNT * WORD_BITS // 8), np.uint32)
 
 
 def encode_centers(quantized_centers: Array, group: GroupParameters) -> Array:

@@ -6,6 +6,7 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.fields.prime import PRIME_BITS
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.seeding.plan import RESEEDING_DISTANCE_COUNT
 from coded_kmeans.lloyd.transforms import check_transforms, have_same_units
 
 MIN_GUARD_BITS = 1
@@ -17,11 +18,12 @@ MAX_MINIMUM_CLUSTER_SIZE = 2**31 - 1
 MAX_EXPECTED_ROW_COUNT = 10**12
 MAX_SEED = 2**63 - 1
 MAX_FEATURE_NAME_BYTES = 2**17
+MAX_OUTCOME_COUNT = 8
+MAX_OUTCOME_NAME_LENGTH = 100
+MIN_STATISTICS_EPSILON, MAX_STATISTICS_EPSILON = 0.01, 10.0
 MAX_BOUND_MAGNITUDE = 1e300
 """Keeps feature ranges and dequantized centers finite in float64."""
-COORDINATE_PARAMETER_NAMES = (
-    "cluster_count", "feature_count", "feature_names", "precision_bits", "lower_bounds", "upper_bounds",
-)  # fmt: skip
+COORDINATE_PARAMETER_NAMES = "feature_count", "feature_names", "precision_bits", "lower_bounds", "upper_bounds"
 
 
 def check_parameters(parameters: JobParameters) -> None:
@@ -53,6 +55,7 @@ def check_parameters(parameters: JobParameters) -> None:
     _check_distance_bits(parameters, MIN_GUARD_BITS, "the lowest privacy threshold")
     _check_bounds(parameters)
     _check_feature_names(parameters)
+    _check_outcomes(parameters)
     check_transforms(parameters)
 
 
@@ -77,6 +80,17 @@ def check_job_limits(parameters: JobParameters, group: GroupParameters, row_coun
 
 def check_same_coordinates(parameters: JobParameters, source: JobParameters, source_name: str) -> None:
     """Raise InvalidInputError unless the quantized centers of a job with `source` mean the same under `parameters`."""
+    cluster_count, source_count = parameters.cluster_count, source.cluster_count
+    if cluster_count < source_count:
+        raise InvalidInputError(
+            f"initial_centers_from_job: cluster_count is {cluster_count}, but {source_count} in {source_name}; "
+            "use at least that value, or start from k-means++"
+        )
+    if cluster_count - source_count > (limit := RESEEDING_DISTANCE_COUNT // cluster_count // 2):  # Half of the sample.
+        raise InvalidInputError(
+            f"initial_centers_from_job: a warm start with cluster_count {cluster_count} adds at most {limit} clusters, "
+            f"but {source_name} has {source_count}; raise it over several jobs, or start from k-means++"
+        )
     for name in COORDINATE_PARAMETER_NAMES:
         value, expected = getattr(parameters, name), getattr(source, name)
         if value == expected:
@@ -108,13 +122,35 @@ def _check_distance_bits(parameters: JobParameters, guard_bits: int, threshold_d
         )
 
 
+def _are_column_names(names: tuple[str, ...]) -> bool:
+    is_distinct = len(set(map(str.casefold, names))) == len(names)
+    return is_distinct and all(name and name.isprintable() and name == name.strip() for name in names)
+
+
+def _check_outcomes(parameters: JobParameters) -> None:
+    names, epsilon = parameters.outcome_names, parameters.statistics_epsilon
+    if not MIN_STATISTICS_EPSILON <= epsilon <= MAX_STATISTICS_EPSILON:
+        raise InvalidInputError(
+            f"statistics_epsilon must be between {MIN_STATISTICS_EPSILON} and {MAX_STATISTICS_EPSILON:g}, got {epsilon}"
+        )
+    if len(names) > MAX_OUTCOME_COUNT:
+        raise InvalidInputError(f"outcome_names must have at most {MAX_OUTCOME_COUNT} names, got {len(names)}")
+    if names and not parameters.feature_names:
+        raise InvalidInputError("outcome_names needs feature_names, which tell the features from the outcomes")
+    if not _are_column_names(parameters.feature_names + names) or max(map(len, ["", *names])) > MAX_OUTCOME_NAME_LENGTH:
+        raise InvalidInputError(
+            "outcome_names must differ from each other and from feature_names in more than case, be printable, and "
+            f"have no outer whitespace and at most {MAX_OUTCOME_NAME_LENGTH} characters"
+        )
+    if "row" in map(str.casefold, names):
+        raise InvalidInputError("outcome_names must not include 'row', because the statistics have a column row_count")
+
+
 def _check_feature_names(parameters: JobParameters) -> None:
     names = parameters.feature_names
     if names and len(names) != parameters.feature_count:
         raise InvalidInputError(f"feature_names has {len(names)} names for {parameters.feature_count} features")
-    if len(set(map(str.casefold, names))) < len(names) or not all(
-        name and name.isprintable() and name == name.strip() for name in names
-    ):
+    if not _are_column_names(names):
         raise InvalidInputError(
             "feature_names must differ in more than case, be printable and have no outer whitespace"
         )

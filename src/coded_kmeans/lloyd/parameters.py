@@ -6,6 +6,7 @@ import msgspec
 
 DEFAULT_MAXIMUM_CLIPPED_FRACTION = 0.01
 DEFAULT_MINIMUM_RELEASE_SIZE = 10
+DEFAULT_STATISTICS_EPSILON = 1.0
 SEEDING_VERSION = 3
 """Of every new job. In version 1, initial centers are rows. In version 2, each job perturbs withheld centers anew."""
 
@@ -49,10 +50,18 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
     """Of k-means++. It has no effect on a job that starts from other centers."""
     seeding_version: int = SEEDING_VERSION
     """Of k-means++, warm starts and `coordinate_limits`. Only a job that an earlier release created has another one."""
+    outcome_names: tuple[str, ...] = ()
+    """Further columns of 0 or 1. They affect no center or label, and holders get their noisy rate in each cluster."""
+    statistics_epsilon: float = DEFAULT_STATISTICS_EPSILON
+    """The privacy loss of one row in the statistics of all clusters and outcomes together."""
 
     @property
     def feature_count(self) -> int:
         return len(self.lower_bounds)
+
+    @property
+    def outcome_count(self) -> int:
+        return len(self.outcome_names)
 
     @property
     def label_bits(self) -> int:

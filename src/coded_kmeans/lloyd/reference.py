@@ -85,8 +85,11 @@ class Reference:
         holder_count: int,
         fallback: Fallback | None = None,
     ) -> Self:
-        """Start from `quantized_centers`, their flags and their `fallback`, such as those of an earlier job."""
-        lower_bounds = np.tile(parameters.lower_bounds, (len(quantized_centers), 1))
+        """Start from `quantized_centers`, their flags and their `fallback`, such as those of an earlier job.
+
+        If they are fewer than `cluster_count`, `reseed_centers` must add the others before any other call.
+        """
+        lower_bounds = np.tile(parameters.lower_bounds, (parameters.cluster_count, 1))
         reference = cls(parameters, lower_bounds, holder_count=holder_count)
         reference.quantized_centers, reference.is_withheld = quantized_centers.astype(np.int64), is_withheld.copy()
         reference.fallback = fallback if parameters.has_fallback_centers else None
@@ -111,8 +114,19 @@ class Reference:
         large_cluster_size: int = DEFAULT_MINIMUM_RELEASE_SIZE,
         has_new_holder: bool = False,
     ) -> None:
-        """Replace withheld and empty centers, as a warm start from a job with these `cluster_counts`."""
-        parameters, centers, source_fallback = self._parameters, self.quantized_centers, self.fallback
+        """Replace withheld and empty centers and add missing ones, as a warm start from a job with these counts."""
+        parameters, copied_count, source_fallback = self._parameters, len(self.quantized_centers), self.fallback
+
+        def append_clusters(values: NDArray[Any]) -> NDArray[Any]:
+            return np.pad(values, [(0, parameters.cluster_count - copied_count), (0, 0)][: values.ndim])
+
+        self.quantized_centers, self.is_withheld = map(append_clusters, (self.quantized_centers, self.is_withheld))
+        centers, source_counts = (
+            self.quantized_centers,
+            None if source_counts is None else append_clusters(source_counts),
+        )
+        if source_fallback:
+            source_fallback = Fallback(append_clusters(source_fallback.quantized_centers), source_fallback.is_from_file)
         np.minimum(centers, parameters.coordinate_limits, out=centers)  # An earlier version's centers may exceed them.
         sample = draw_sample(parameters, uploads, self._quantize_rows, is_reseeding=True)
         large_counts = None if source_counts is None else source_counts * (source_counts >= large_cluster_size)
@@ -125,9 +139,9 @@ class Reference:
             is_perturbed, is_from_file = np.zeros_like(may_be_row), source_fallback.is_from_file
         elif projects_centers:
             centers[self.is_withheld] = project_centers(parameters, sample, centers[self.is_withheld])
-        if source_counts is not None:
-            indexes, rows = choose_replacements(parameters, sample, centers, source_counts, self.is_withheld)
-            centers[indexes], self.is_withheld[indexes], is_perturbed[indexes] = rows, True, True
+        counts = np.ones(copied_count, np.int64) if source_counts is None else source_counts[:copied_count]
+        indexes, rows = choose_replacements(parameters, sample, centers[:copied_count], counts, self.is_withheld)
+        centers[indexes], self.is_withheld[indexes], is_perturbed[indexes] = rows, True, True
         perturbed = perturb_points(parameters, sample, centers, sum(count for count, _ in uploads), True, large_counts)
         fallback_centers[is_perturbed] = perturbed[is_perturbed]
         centers[self.is_withheld] = fallback_centers[self.is_withheld]

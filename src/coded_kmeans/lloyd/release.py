@@ -38,6 +38,15 @@ def choose_release_rule(parameters: JobParameters, holder_count: int, iteration:
     return ReleaseRule(unconditional_size, unconditional_size)
 
 
+def choose_size_step_bits(parameters: JobParameters, holder_count: int) -> int:
+    """Return the `size_step_bits` of `build_rate_circuit`: 0 if the job releases centers that reveal rows anyway.
+
+    The shift of a center between two jobs, times the cluster's size, is the row in which they differ. So a size says
+    little more than how many times the cluster has the `2**precision_bits` rows that hide this shift (leak).
+    """
+    return parameters.precision_bits if min(parameters.get_release_size(holder_count), holder_count) > 1 else 0
+
+
 def keeps_source_flags(
     release_size: int, source_release_size: int, holders: Iterable[str], source_holders: Iterable[str]
 ) -> bool:

@@ -1,34 +1,23 @@
 """The center update, on shares: `(2 * sum + count) // (2 * count)`, or the previous center of a small cluster.
 
 The update also computes each center's flag for the release, which `release.py` defines.
-
-Totals and centers have one value in all slots. The division spreads their values over the slots, which makes it small
-enough for one slice: its steps then cost a worker one frame each, instead of one per worker (journal/update-slice.md).
 """
 
 import functools
-from collections.abc import Sequence
 
 import numpy as np
 
 from coded_kmeans.circuits.library import build_division_circuit
-from coded_kmeans.circuits.schedule import Circuit
-from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.release import ReleaseRule, count_dominant_holders
-from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
-from coded_kmeans.mpc.masks.direct import convert_in_slices
-from coded_kmeans.mpc.masks.slicing import plan_slices
+from coded_kmeans.lloyd.slot_packing import encode_slot_indicators, evaluate_in_slices, pack_slots, select_slots
 from coded_kmeans.mpc.primitives.opening import open_and_compare
-from coded_kmeans.mpc.primitives.recomputation import join_copies, unstack_copies
+from coded_kmeans.mpc.primitives.recomputation import unstack_copies
 from coded_kmeans.mpc.primitives.reshare import reshare_slot_sum
-from coded_kmeans.mpc.primitives.sources import encode_public
-from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate, pad_rows, rearrange
+from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate, rearrange
 from coded_kmeans.mpc.runtime.session import ProtocolError
-from coded_kmeans.mpc.slices.primitives import evaluate_circuit, reshare_bits
-from coded_kmeans.mpc.slices.program import SliceProgram
-from coded_kmeans.mpc.slices.runner import run_slices
+from coded_kmeans.mpc.slices.primitives import evaluate_circuit
 
 
 def recompose_bits(bits: Sharing) -> Sharing:
@@ -42,20 +31,6 @@ def check_row_count(counts: Sharing, row_count: int) -> None:
     counts.program.stage = "count check"
     message = f"the cluster counts do not add up to the job's {row_count} rows"
     open_and_compare(counts[:, None].sum(axis=0), row_count, functools.partial(ProtocolError, message))
-
-
-def _evaluate_in_slices(circuit: Circuit, copies: Sequence[Sharing]) -> Sharing:
-    """Return the F_p outputs[wire, copy * column] of `circuit`, whose input words are each of copies[word, column]."""
-    batch, word_count, unit_count = copies[0].program, len(copies[0]), copies[0].shape[1] // LANE_COUNT
-    slicing = plan_slices(batch.group, circuit.input_count // word_count, unit_count, word_count)
-    program = SliceProgram(batch, len(copies) * slicing.slice_count, len(copies))
-    bits = convert_in_slices(
-        program, join_copies(copies, slicing.slice_count * slicing.item_count * LANE_COUNT), slicing
-    )
-    program.stage = "division"
-    (outputs,) = run_slices(program, [reshare_bits(evaluate_circuit(circuit, bits.swap_axes(0, 1)))])
-    outputs = outputs.swap_axes(0, 1).reshape(len(circuit.outputs), len(copies), -1)[..., :unit_count]
-    return convert_to_prime(outputs.reshape(len(outputs), -1))
 
 
 def _select_clusters(values: Sharing, start: int, end: int) -> Sharing:
@@ -99,17 +74,12 @@ def update_centers(
     program.stage = "open to binary"
     counts = rearrange(lambda shares: np.broadcast_to(shares, centers.shape), counts)
     operands = [totals[:, :feature_count] * 2 + counts, counts * 2, fallback]
-    slot_count = program.group.slot_count
-    selectors = encode_public(program, PRIME_FIELD, np.eye(slot_count, dtype=np.uint64))
-    packed = []
-    for copy in zip(*map(unstack_copies, operands), strict=True):
-        padded = concatenate([pad_rows(operand, LANE_COUNT * slot_count) for operand in copy])
-        packed.append((padded.reshape(-1, slot_count) @ selectors[:, None]).reshape(len(operands), -1))
+    indicators = encode_slot_indicators(program)
+    packed = [pack_slots(copy, indicators) for copy in zip(*map(unstack_copies, operands), strict=True)]
     sizes = parameters.minimum_cluster_size, rule.minimum_size, rule.unconditional_size
     circuit = build_division_circuit(bit_count, precision_bits, *(2 * size for size in sizes))
-    bits = _evaluate_in_slices(circuit, packed)
+    bits = evaluate_in_slices(functools.partial(evaluate_circuit, circuit), bit_count, packed, "division")
     results = concatenate([recompose_bits(bits[:-1])[None], bits[-1:]])
-    selected = (results[..., None] * selectors).reshape(2, len(packed), -1)[..., : centers.size // len(packed)]
-    selected = selected.reshape(2, *centers.shape)
+    selected = select_slots(results, indicators, len(packed), centers.size // len(packed)).reshape(2, *centers.shape)
     unpacked = reshare_slot_sum(concatenate([selected[0], selected[1, :, :1]], axis=1))
     return unpacked[:, :-1], unpacked[:, -1:]

@@ -8,6 +8,8 @@
 | Each value, converted at the same width `w`, has no bit from `b` upwards | It is in `[0, 2**b)` modulo `2**w` |
 | With narrow features, its `b` low bits do not exceed its feature's limit | No score exceeds `score_bits` |
 
+With outcomes, the second test also covers those, and the third bounds each segment's key words.
+
 If a value is outside `(-2**w, 2**w)`, a sum with it and the same sum without it cannot both be in `[0, 2**w)`. A value
 that passes both tests is thus `low + h * 2**w`, with `-1 <= low <= 2**b` and `h` in -1, 0 or 1. A set has at most
 `2**(w - b - 1)` values, and its size is added to its sums, so a sum is in range only if its `h` add up to zero. Any
@@ -24,6 +26,7 @@ import numpy as np
 from coded_kmeans.circuits.arithmetic import compare_words
 from coded_kmeans.circuits.builder import CircuitBuilder
 from coded_kmeans.circuits.schedule import compile_circuit
+from coded_kmeans.circuits.simon import WORD_BITS
 from coded_kmeans.coding.error_location import find_wrong_positions
 from coded_kmeans.coding.group import LANE_COUNT, SURPLUS_COUNT, GroupParameters
 from coded_kmeans.coding.rmfe import ONES
@@ -32,6 +35,7 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ShareLayout
+from coded_kmeans.lloyd.outcomes import prepare_outcome_checks, select_clustered_columns
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.update import recompose_bits
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
@@ -108,6 +112,15 @@ def _compute_subset_sums(sets: Sharing) -> Sharing:
     return (sums + sets.shape[1]).reshape(-1, LANE_COUNT)
 
 
+def _list_width_errors(sums: Sharing, bit_count: int, key_words: Sharing | None) -> list[Sharing]:
+    """Return sharings that are zero only if sums[unit, lane] have `bit_count` bits, and key_words[unit, lane] 33."""
+    if key_words is None:
+        return [recompose_bits(convert_to_prime(convert_to_binary(sums, bit_count))) - sums.reshape(-1)]
+    bits = convert_to_prime(convert_to_binary(concatenate([sums, key_words]), max(bit_count, WORD_BITS + 1)))
+    parts = (bits[:bit_count, : sums.size], sums), (bits[: WORD_BITS + 1, sums.size :], key_words)
+    return [recompose_bits(low_bits) - values.reshape(-1) for low_bits, values in parts]
+
+
 def _embed_limits(parameters: JobParameters, block_count: int) -> Array:
     """Return the bits[bit, feature * block] of the features' limits, in all lanes."""
     bits = np.array(parameters.coordinate_limits) >> np.arange(parameters.precision_bits)[:, None] & 1
@@ -146,19 +159,26 @@ def validate_rows(rows: Sharing, layout: ShareLayout, row_counts: Sequence[int])
     """
     program, precision_bits = rows.program, layout.parameters.precision_bits
     _check_degree(rows)
-    program.stage = "range check"
+    errors, key_words = [], None
+    if layout.parameters.outcome_names:
+        outcome_errors, key_words = prepare_outcome_checks(
+            rows, layout.parameters, list(map(layout.count_blocks, row_counts))
+        )
+        errors.append(outcome_errors)
+    rows, program.stage = select_clustered_columns(rows, layout.parameters), "range check"
     values = rows[:-1].reshape(-1, LANE_COUNT)
     set_bits = min((values.size - 1).bit_length(), MAXIMUM_SET_BITS)
     bit_count = precision_bits + 1 + set_bits
-    errors = _list_pattern_errors(rows, layout, row_counts)
+    errors += _list_pattern_errors(rows, layout, row_counts)
     sums = _compute_subset_sums(pad_rows(values, 1 << set_bits))
     excess_bits = _combine_excess_bits(values, bit_count, layout.parameters)
-    errors.append(recompose_bits(convert_to_prime(convert_to_binary(sums, bit_count))) - sums.reshape(-1))
+    errors += _list_width_errors(sums, bit_count, key_words)
     range_text = f"outside the range of precision_bits {precision_bits}"
     if layout.parameters.has_narrow_features:
         range_text += ", or above its feature's upper bound"
     program.stage = "verdict"
+    parts = "an outcome, a key word, a weight" if layout.parameters.outcome_names else "a weight"
     require_zero(
-        errors, functools.partial(InvalidUploadError, f"a weight or a padding row is wrong, or a value is {range_text}")
+        errors, functools.partial(InvalidUploadError, f"{parts} or a padding row is wrong, or a value is {range_text}")
     )
     require_zero([excess_bits], functools.partial(InvalidUploadError, f"a value is {range_text}"))

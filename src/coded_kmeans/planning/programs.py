@@ -23,6 +23,7 @@ from coded_kmeans.api.tasks import (
     SampleTask,
     SeedTask,
     StartTask,
+    StatisticsTask,
     Task,
     TransferPart,
     TransferTask,
@@ -37,6 +38,7 @@ from coded_kmeans.circuits.library import (
     build_one_or_two_circuit,
 )
 from coded_kmeans.circuits.masked_subtraction import build_masked_subtraction_circuit
+from coded_kmeans.circuits.rates import build_rate_circuit
 from coded_kmeans.circuits.shallow_conversion import build_shallow_conversion_circuit
 from coded_kmeans.circuits.shallow_division import build_shallow_division_circuit
 from coded_kmeans.circuits.simon import build_simon_circuit
@@ -50,7 +52,9 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.assignment import assign_rows
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
+from coded_kmeans.lloyd.noise import build_threshold_circuit
 from coded_kmeans.lloyd.release import build_release
+from coded_kmeans.lloyd.statistics import compute_statistics
 from coded_kmeans.lloyd.sums import insert_absent_holders
 from coded_kmeans.lloyd.update import replace_clusters, update_centers
 from coded_kmeans.lloyd.validation import DEGREE_CHECK_STAGE, validate_rows
@@ -73,7 +77,7 @@ from coded_kmeans.mpc.primitives.recomputation import (
 from coded_kmeans.mpc.primitives.repair import repair_shares, restrict_shares
 from coded_kmeans.mpc.primitives.reshare import transfer
 from coded_kmeans.mpc.runtime.deferred_input import defer_read
-from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, rearrange
+from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, pad_rows, rearrange
 from coded_kmeans.mpc.runtime.session import ProtocolError
 from coded_kmeans.planning.result_transfers import add_result_transfer
 from coded_kmeans.planning.seeding import add_start_task, read_flags
@@ -97,7 +101,7 @@ def _add_assignment(program: Program, task: AssignTask) -> Outputs:
     center_names = [] if task.centers is None else [task.centers]
     centers = program.read_unchecked(center_names, *layout.get_format("centers"))
     rows, ranges = program.read_objects(task.segments, *layout.get_format("rows", task.block_count)), task.count_ranges
-    labels, totals = assign_rows(
+    labels, totals, outcomes = assign_rows(
         rows,
         program.prepare_input(centers),
         task.parameters,
@@ -110,6 +114,8 @@ def _add_assignment(program: Program, task: AssignTask) -> Outputs:
     outputs: Outputs = {} if labels is None else {"labels": labels}
     if totals is not None:
         outputs["totals"] = rearrange(functools.partial(insert_absent_holders, ranges), totals) if ranges else totals
+    if outcomes is not None:
+        outputs["outcomes"] = outcomes
     program.stage = PRODUCT_CHECK_STAGE
     verify_differences(program)
     program.stage = CHECK_STAGE
@@ -129,6 +135,8 @@ def _add_join(program: Program, task: JoinTask) -> Outputs:
         outputs["labels"] = program.read_objects(task.labels, field, shape if task.parameters.label_bits else (0,))
     if task.totals:
         outputs["totals"] = _read_sum(program, layout, "totals", task.totals, task.holder_count)
+    if task.outcomes:
+        outputs["outcomes"] = _read_sum(program, layout, "outcomes", task.outcomes)
     program.stage = CHECK_STAGE
     for values in outputs.values():
         verify_shares([values])
@@ -155,6 +163,21 @@ def _add_update(program: Program, task: UpdateTask) -> Outputs:
     program.stage = CHECK_STAGE
     verify_shares(list(outputs.values()))
     return outputs
+
+
+def _add_statistics(program: Program, task: StatisticsTask) -> Outputs:
+    layout, clusters = ShareLayout(program.group, task.parameters), range(*task.cluster_range)
+    outcomes = stack_copies(_read_sum(program, layout, "outcomes", task.outcomes)[0])
+    computed = compute_statistics(outcomes, task.parameters, task.row_count, task.size_step_bits, clusters)
+    parts = [merge_stacked_copies(computed)]
+    if task.previous:
+        parts.insert(0, _read_sum(program, layout, "statistics", [task.previous])[: clusters.start])
+    statistics = pad_rows(concatenate(parts), layout.get_format("statistics").element_count)
+    program.stage = PRODUCT_CHECK_STAGE
+    verify_differences(program)
+    program.stage = CHECK_STAGE
+    verify_shares([statistics])
+    return {"statistics": statistics}
 
 
 def _read_part(program: Program, layout: ShareLayout, part: TransferPart) -> Sharing:
@@ -238,9 +261,15 @@ def clear_caches() -> None:
         build_first_nonzero_circuit,
         build_shallow_division_circuit,
         build_simon_circuit,
+        build_threshold_circuit,
+        build_rate_circuit,
         build_masked_subtraction_circuit,
     ):
         cached.cache_clear()
+
+
+def _sums_outcomes(task: Task) -> bool:
+    return isinstance(task, AssignTask) and bool(task.parameters.outcome_names) and not task.needs_totals
 
 
 def _create_program(group: GroupParameters, task: Task) -> Program:
@@ -249,7 +278,7 @@ def _create_program(group: GroupParameters, task: Task) -> Program:
         return Program(group)
     if group.surplus_count or isinstance(task, PrepareTask | RepairTask | ValidateTask):
         return Program(group, verifies_products=not group.surplus_count)
-    return RecomputingProgram(group)
+    return RecomputingProgram(group, isinstance(task, StatisticsTask) or _sums_outcomes(task))
 
 
 def build_program(group: GroupParameters, task: Task, format_name: Callable[[ObjectKind], str] = str) -> Program:
@@ -263,6 +292,8 @@ def build_program(group: GroupParameters, task: Task, format_name: Callable[[Obj
             outputs = _add_join(program, task)
         case UpdateTask():
             outputs = _add_update(program, task)
+        case StatisticsTask():
+            outputs = _add_statistics(program, task)
         case TransferTask():
             outputs = _add_transfer(program, task)
         case SampleTask() | OrderTask() | PackTask() | SeedTask() | ReseedTask() | PerturbTask() | CopyTask():

@@ -23,6 +23,7 @@ from coded_kmeans.api.tasks import (
 )
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
+from coded_kmeans.lloyd.outcomes import select_clustered_columns
 from coded_kmeans.lloyd.release import build_release
 from coded_kmeans.lloyd.seeding.comparison import clamp_coordinates
 from coded_kmeans.lloyd.seeding.order import compare_pairs, sort_samples
@@ -138,16 +139,17 @@ def _list_reseeding_scores(layout: ShareLayout, plan: SeedingPlan, projects_cent
     projection_count = column_count + layout.group.slot_count + parameters.feature_count if projects_centers else 0
     center_score_count = SCORES_PER_TRIAL_ROW // 2 * (column_count + projection_count) + dropping_score_count
     round_score_count = SCORES_PER_TRIAL_ROW * plan.trial_count * column_count
-    return [center_score_count] * parameters.cluster_count + [round_score_count] * len(plan.reseeding_rounds)
+    return [center_score_count] * plan.copied_count + [round_score_count] * len(plan.reseeding_rounds)
 
 
 def list_reseeding_splits(
     layout: ShareLayout, plan: SeedingPlan, batch_block_limit: int, projects_centers: bool = False
 ) -> list[int]:
     """Return the `end_step` of each ReseedTask but the last. It runs alone, and may take two batches' memory."""
-    splits, score_count, limit = [], 0, 2 * _count_task_scores(layout, batch_block_limit)
+    splits, score_count, limit = list[int](), 0, 2 * _count_task_scores(layout, batch_block_limit)
     for step, step_score_count in enumerate(_list_reseeding_scores(layout, plan, projects_centers)):
-        if (score_count := score_count + step_score_count) > limit and step:
+        round_count = step - max(plan.copied_count, *splits[-1:], 0)
+        if ((score_count := score_count + step_score_count) > limit and step) or round_count == MAXIMUM_ROUND_COUNT:
             splits.append(step)
             score_count = step_score_count
     return splits
@@ -160,6 +162,7 @@ def choose_masks(layout: ShareLayout, batch_block_limit: int, task: MaskedTask) 
         trial_count = (task.end_round - task.first_round) * ((task.end_trial or plan.trial_count) - task.first_trial)
         score_count = SCORES_PER_TRIAL_ROW * trial_count * plan.row_count // layout.group.slot_count
     elif isinstance(task, ReseedTask):
+        plan = SeedingPlan(task.parameters, task.sample_row_count, task.added_cluster_count)
         score_count = sum(_list_reseeding_scores(layout, plan, task.projects_centers)[task.first_step : task.end_step])
     else:
         score_count = (task.end_center - task.first_center) * _count_perturbation_scores(layout, plan)
@@ -253,18 +256,37 @@ def read_flags(program: Program, task: UpdateTask | ReseedTask, flags_all_center
     return encode_constant(program, PRIME_FIELD, int(flags_all_centers), task.parameters.cluster_count, 1)
 
 
+def _drop_added_clusters(values: Sharing, task: ReseedTask | PerturbTask) -> Sharing:
+    """A ReseedTask reads only the source's clusters of the objects that the CopyTask has padded."""
+    return values[: -task.added_cluster_count] if isinstance(task, ReseedTask) and task.added_cluster_count else values
+
+
+def _read_copy(program: Program, task: ReseedTask | PerturbTask, name: str, kind: ShareKind) -> Sharing:
+    copy_format = ShareLayout(program.group, task.parameters).get_format(kind)
+    return _drop_added_clusters(program.read_objects([name], *copy_format), task)
+
+
 def _read_source_counts(program: Program, task: ReseedTask | PerturbTask) -> Sharing:
     if task.counts is None:
-        return encode_constant(program, PRIME_FIELD, 1, task.parameters.cluster_count)
-    return program.read_objects([task.counts], *ShareLayout(program.group, task.parameters).get_format("counts"))[:, 0]
+        return _drop_added_clusters(encode_constant(program, PRIME_FIELD, 1, task.parameters.cluster_count), task)
+    return _read_copy(program, task, task.counts, "counts")[:, 0]
 
 
 def _compute_source_flags(program: Program, task: ReseedTask) -> Sharing:
     """Return the flags[center, 1] of the copied centers that may be rows."""
-    flags = read_flags(program, task)
+    flags = _drop_added_clusters(read_flags(program, task), task)
     if not task.minimum_source_count:
         return flags
     return flag_small_clusters(flags, _read_source_counts(program, task), task.minimum_source_count)
+
+
+def _pad_clusters(values: Sharing, added_count: int) -> Sharing:
+    """Append zeros for the added clusters to values[center, :]."""
+    if not added_count:
+        return values
+    return rearrange(
+        lambda shares: np.concatenate([shares, np.zeros((added_count, values.shape[1]), shares.dtype)]), values
+    )
 
 
 def _carry_fallback(
@@ -280,13 +302,13 @@ def _carry_fallback(
 
 
 def _add_reseeding(program: Program, task: ReseedTask) -> dict[ObjectKind, Sharing]:
-    plan, layout = SeedingPlan(task.parameters, task.sample_row_count), ShareLayout(program.group, task.parameters)
+    plan = SeedingPlan(task.parameters, task.sample_row_count, task.added_cluster_count)
     sample = program.read_objects(task.sample, *get_sample_format(program.group, plan))
-    centers, source_fallback = program.read_objects([task.centers], *layout.get_format("centers")), None
-    steps, state = range(len(centers) + len(plan.reseeding_rounds))[task.first_step : task.end_step], None
+    centers, source_fallback = _read_copy(program, task, task.centers, "centers"), None
+    steps, state = plan.reseeding_steps[task.first_step : task.end_step], None
     get_flags = functools.cache(functools.partial(_compute_source_flags, program, task))
     if task.fallback is not None:
-        source_fallback = program.read_objects([task.fallback], *layout.get_format("fallback"))
+        source_fallback = _read_copy(program, task, task.fallback, "fallback")
         centers = replace_flagged_centers(centers, get_flags(), source_fallback)
     if task.state is not None:
         stored = program.read_objects([task.state], *get_reseeding_format(program.group, plan, steps.start))
@@ -307,7 +329,7 @@ def _add_reseeding(program: Program, task: ReseedTask) -> dict[ObjectKind, Shari
     centers, flags, seeding_state = reseed_centers(state, centers, flags, is_empty, plan)
     outputs: dict[ObjectKind, Sharing] = {"release": build_release(centers, flags[:, :1])}
     if fallback is not None:
-        outputs["fallback"] = build_release(fallback, flags[:, 1:])
+        outputs["fallback"] = build_release(_pad_clusters(fallback, plan.added_count), flags[:, 1:])
     if task.parameters.seeding_version == 1:
         return {"centers": centers, **outputs}
     return {"seeding": concatenate(seeding_state), **outputs}
@@ -318,14 +340,15 @@ def _add_copy(program: Program, task: CopyTask) -> dict[ObjectKind, Sharing]:
 
     A source without fallback centers has an earlier seeding version, so its centers may exceed `coordinate_limits`.
     """
-    layout, program.stage = ShareLayout(program.group, task.parameters), "copy"
+    source = replace(task.parameters, cluster_count=task.parameters.cluster_count - task.added_cluster_count)
+    layout, program.stage = ShareLayout(program.group, source), "copy"
     names = zip(COPIED_KINDS, (task.centers, task.release, task.counts, task.fallback), strict=True)
     copies: dict[ObjectKind, Sharing] = {
         kind: reshare(program.read_objects([name], *layout.get_format(kind))) for kind, name in names if name
     }
     if task.fallback is None:
         copies["centers"] = clamp_coordinates(copies["centers"], task.parameters)
-    return copies
+    return {kind: _pad_clusters(values, task.added_cluster_count) for kind, values in copies.items()}
 
 
 def _add_masked_task(
@@ -339,7 +362,8 @@ def add_start_task(program: Program, task: StartTask) -> dict[ObjectKind, Sharin
     match task:
         case SampleTask():
             rows_format = ShareLayout(program.group, task.parameters).get_format("rows", task.block_count)
-            return {"sample": extract_rows(program.read_objects(task.inputs, *rows_format), task.row_indexes)}
+            rows = select_clustered_columns(program.read_objects(task.inputs, *rows_format), task.parameters)
+            return {"sample": extract_rows(rows, task.row_indexes)}
         case OrderTask():
             return {"sample": _add_ordering(program, task)}
         case PackTask():

@@ -7,7 +7,16 @@ from collections.abc import Callable
 from typing import TypeGuard
 
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.api.tasks import AssignTask, SlicedTask, Task, TransferPart, TransferTask, UpdateTask, ValidateTask
+from coded_kmeans.api.tasks import (
+    AssignTask,
+    SlicedTask,
+    StatisticsTask,
+    Task,
+    TransferPart,
+    TransferTask,
+    UpdateTask,
+    ValidateTask,
+)
 from coded_kmeans.coding.conversion_code import ConversionCode
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.assignment import plan_batch
@@ -48,7 +57,8 @@ def count_result_bytes(layout: ShareLayout, block_count: int, batch_count: int, 
     """Return the size of one worker's shares of the results of `block_count` blocks, and of the totals of one pass."""
     result_kinds: tuple[ShareKind, ...] = ("labels", "centers", "release")
     result_bytes = sum(layout.get_format(kind, block_count).byte_count for kind in result_kinds)
-    return iteration_count * result_bytes + batch_count * layout.get_format("totals").byte_count
+    kinds: tuple[ShareKind, ...] = ("totals", "outcomes") if layout.parameters.outcome_names else ("totals",)
+    return iteration_count * result_bytes + batch_count * sum(layout.get_format(kind).byte_count for kind in kinds)
 
 
 def count_disk_bytes(layout: ShareLayout, block_count: int, batch_count: int) -> int:
@@ -58,13 +68,13 @@ def count_disk_bytes(layout: ShareLayout, block_count: int, batch_count: int) ->
 
 
 @functools.lru_cache(64)
-def predict_task_cost(group: GroupParameters, task: SlicedTask | UpdateTask) -> Cost:
+def predict_task_cost(group: GroupParameters, task: SlicedTask | UpdateTask | StatisticsTask) -> Cost:
     return build_program(group, task).predict_cost()
 
 
-def reserves_memory(task: Task, group: GroupParameters) -> TypeGuard[SlicedTask | UpdateTask]:
+def reserves_memory(task: Task, group: GroupParameters) -> TypeGuard[SlicedTask | UpdateTask | StatisticsTask]:
     """Return whether the attempts of `task` count in the admission. RESERVED_MEMORY_BYTES covers a small update."""
-    if isinstance(task, UpdateTask):
+    if isinstance(task, UpdateTask | StatisticsTask):
         return predict_task_cost(group, task).memory_bytes > MINIMUM_BATCH_MEMORY_BYTES
     return isinstance(task, SlicedTask)
 
@@ -192,6 +202,18 @@ def choose_updated_cluster_count(layout: ShareLayout, row_count: int, rule: Rele
     while count > 1 and count * (parameters.feature_count + rule.holder_count) > MINIMUM_UPDATE_VALUE_COUNT:
         task = UpdateTask(parameters, row_count, ("",), "", None, rule, cluster_range=(0, count))
         if predict_task_cost(layout.group, task).memory_bytes <= memory_bytes:
+            break
+        count = -(-count // 2)
+    return count
+
+
+@functools.lru_cache(64)
+def choose_statistics_cluster_count(layout: ShareLayout, row_count: int, budget_bytes: int) -> int:
+    """Return how many clusters one task computes the statistics of, within the memory of one batch."""
+    parameters, count = layout.parameters, layout.parameters.cluster_count
+    while count * parameters.outcome_count > max(layout.group.block_row_count, parameters.outcome_count):
+        task = StatisticsTask(parameters, row_count, ("",), parameters.precision_bits, (0, count))
+        if predict_task_cost(layout.group, task).memory_bytes <= choose_task_memory_bytes(budget_bytes):
             break
         count = -(-count // 2)
     return count

@@ -27,6 +27,7 @@ from coded_kmeans.api.tasks import (
     PrepareTask,
     RepairTask,
     ResultTransferTask,
+    StatisticsTask,
     Task,
     TransferTask,
     UpdateTask,
@@ -70,7 +71,9 @@ logger = logging.getLogger(__name__)
 
 
 def _is_part_of_update(task: Task) -> bool:
-    return isinstance(task, UpdateTask) or (isinstance(task, TransferTask) and task.parts[0].kind != "rows")
+    return isinstance(task, UpdateTask | StatisticsTask) or (
+        isinstance(task, TransferTask) and task.parts[0].kind != "rows"
+    )
 
 
 class AttemptStore(Protocol):

@@ -34,7 +34,7 @@ from coded_kmeans.storage.objects import RESOURCE_ERRNOS
 from coded_kmeans.worker.audit import AuditStore
 from coded_kmeans.worker.shares import ShareStore
 
-RESULT_KINDS = ("centers", "release", "labels", "counts", "fallback")
+RESULT_KINDS = ("centers", "release", "labels", "counts", "fallback", "statistics")
 READ_RETRY_SECONDS = 1.0
 RETAINED_FENCE_COUNT = 3
 """The latest fence may be unconfirmed. A reconciliation then uses the two before it."""

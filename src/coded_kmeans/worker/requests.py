@@ -35,6 +35,7 @@ from coded_kmeans.api.worker_requests import (
     GetMetrics,
     ReadCenters,
     ReadLabels,
+    ReadStatistics,
     StageMetrics,
     StoreShare,
     WorkerMetrics,
@@ -87,6 +88,10 @@ class RequestHandler:
             case "holder", ReadCenters(job_id, iteration) as read:
                 payload = await self._read_centers(peer.name, read)
                 self._log_first_read(peer.name, "centers", job_id, iteration)
+                return Done(), payload
+            case "holder", ReadStatistics(job_id, iteration) as read:
+                payload = await self._read_statistics(peer.name, read)
+                self._log_first_read(peer.name, "statistics", job_id, iteration)
                 return Done(), payload
             case "holder", ReadLabels(job_id, iteration) as read:
                 payload = await self._read_labels(peer.name, read)
@@ -148,7 +153,9 @@ class RequestHandler:
             raise UnavailableError(f"the worker does not hold {name}")
         return data
 
-    async def _read_commit(self, holder: str, request: ReadCenters | ReadLabels) -> tuple[Commit, Seal, ShareLayout]:
+    async def _read_commit(
+        self, holder: str, request: ReadCenters | ReadStatistics | ReadLabels
+    ) -> tuple[Commit, Seal, ShareLayout]:
         """Return the commit with the objects of the requested transfer, and their layout."""
         job_id, iteration = request.job_id, request.iteration
         if iteration < 1 or format_commit_name(job_id, iteration) not in self._store.names:
@@ -182,6 +189,12 @@ class RequestHandler:
             if name in self._store.names:
                 return await self._read_result(name, job_id, commit.release_kind)
         raise UnavailableError(f"the worker does not hold the centers of iteration {iteration} of job {job_id}")
+
+    async def _read_statistics(self, holder: str, request: ReadStatistics) -> Buffer:
+        commit, _, _ = await self._read_commit(holder, request)
+        if commit.statistics is None:
+            raise InvalidInputError(f"iteration {request.iteration} of job {request.job_id} has no statistics")
+        return await self._read_result(commit.statistics, request.job_id, "statistics")
 
     async def _read_labels(self, holder: str, request: ReadLabels) -> Buffer:
         job_id, segment_names = request.job_id, request.segment_names

@@ -122,7 +122,7 @@ def download_result(
         str | None, typer.Option(help="A column of the --verify files to copy into labels.parquet.")
     ] = None,
 ) -> None:
-    """Download the centers and this holder's labels."""
+    """Download the centers, this holder's labels, and the cluster statistics of a job with outcomes."""
     from coded_kmeans.cli.output.progress import show_progress
 
     if id_column is not None and not data_paths:
@@ -158,12 +158,16 @@ def report_quality(
         ),
     ] = None,
     output_directory: Annotated[
-        Path | None, typer.Option(help="The directory for report.json, convergence.csv and convergence.svg.")
+        Path | None, typer.Option(help="The directory for report.json, convergence.csv and the plots.")
+    ] = None,
+    previous: Annotated[
+        Path | None,
+        typer.Option(metavar="DIRECTORY", help="The download of another night. Adds the clusters that have changed."),
     ] = None,
     iteration: Annotated[int | None, typer.Option(min=1, help="Default: the latest committed iteration.")] = None,
     as_json: AsJson = False,
 ) -> None:
-    """Print this holder's cluster sizes and inertia, and how far the centers and its labels have converged."""
+    """Print this holder's cluster sizes and inertia, any pooled rates, and how far the job has converged."""
     from coded_kmeans.cli.output.progress import show_progress
     from coded_kmeans.client.output_directory import check_outside_inputs
 
@@ -173,7 +177,9 @@ def report_quality(
     files = input_options.describe_files(data_paths) if data_paths else None
     with open_client(profile) as client, show_progress("Comparing the iterations") as progress:
         job_id = resolve_job(client, job_id, "read")
-        report = client.create_report(job_id, files, iteration=iteration, on_progress=progress.update)
+        report = client.create_report(
+            job_id, files, iteration=iteration, previous=previous, on_progress=progress.update
+        )
     if output_directory is not None:
         report.save(output_directory)
     if as_json:

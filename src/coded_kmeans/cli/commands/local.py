@@ -67,7 +67,8 @@ def simulate_job(
     results, comparisons = simulate_holders(cluster, job, inputs, show_progress)
     check_comparisons(comparisons)
     labels = [[result.labels_] for result in results]
-    save_results(output_directory, job, results[0].cluster_centers_, results[0].quantized_centers, inputs, labels)
+    centers = results[0].cluster_centers_, results[0].quantized_centers
+    save_results(output_directory, job, *centers, inputs, labels, results[0].released_statistics)
     announce_withheld_clusters(results[0].withheld_clusters)
     print(f"Saved iteration {results[0].iteration} to {format_value(output_directory)}; identical to the reference")
 

@@ -31,6 +31,8 @@ def score_rows(
 ) -> None:
     """Write the label, center_distance and own_cluster_fraction of any rows, without a connection.
 
+    A job with outcomes adds the pooled rates of each row's cluster. The rows need no outcome column.
+
     If a center is withheld, is_center_estimated and is_label_uncertain mark the labels that may be wrong.
     """
     from coded_kmeans.client.result import Result

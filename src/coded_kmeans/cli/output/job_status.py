@@ -87,6 +87,8 @@ def _list_rows(client: Client, status: JobStatus) -> list[tuple[str, object]]:
         ("state", status.state),
         ("reason", status.reason),
         ("initial centers", _format_start(status)),
+        ("outcomes", list(status.parameters.outcome_names) or None),
+        ("statistics epsilon", status.parameters.statistics_epsilon if status.parameters.outcome_names else None),
         ("committed iteration", format_iteration(status)),
         ("rows", status.row_count),
         ("holders", _format_holder_count(status) if status.minimum_holder_count > 1 else None),

@@ -1,14 +1,18 @@
-"""The convergence plot of a report."""
+"""The plots of a report."""
 
 import contextlib
 import io
 import os
 import sys
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
+from coded_kmeans.client.cluster_statistics import format_rate_name
+
 if TYPE_CHECKING:
+    from matplotlib.figure import Figure
+
     from coded_kmeans.client.report.summary import Report
 
 PANELS: dict[str, dict[str, str | None]] = {
@@ -16,6 +20,9 @@ PANELS: dict[str, dict[str, str | None]] = {
     "Changed labels of this holder": {"changed_label_count": None},
 }
 """By axis label, the fields of IterationSummary with their legend entries."""
+MAXIMUM_PLOTTED_CLUSTER_COUNT = 64
+LINEAR_RATE_LIMIT = 0.001
+"""The axis of a rate is logarithmic above it."""
 
 
 def _import_matplotlib() -> None:
@@ -60,6 +67,35 @@ def draw_convergence(report: "Report") -> bytes:
             axes.legend(loc="upper right")
     axes.set(xlabel="Iteration", xlim=(0.5, report.iteration + 0.5))
     axes.xaxis.set_major_locator(MaxNLocator(integer=True, min_n_ticks=1))
+    return _encode_svg(figure)
+
+
+def draw_rates(report: "Report") -> bytes:
+    """Return an SVG image with one panel per outcome: the clusters by descending pooled rate, with its interval."""
+    from matplotlib.figure import Figure
+
+    columns, names = report.cluster_statistics or {}, report.outcome_names
+    shown_count = min(len(report.clusters), MAXIMUM_PLOTTED_CLUSTER_COUNT)
+    figure = Figure(figsize=(max(7, 0.19 * shown_count + 1.5), 3 * len(names) + 0.6), layout="constrained")
+    figure.suptitle(f"Pooled rates of job {report.job_id}")
+    for axes, name in zip(figure.subplots(len(names), squeeze=False)[:, 0], map(format_rate_name, names), strict=True):
+        rates, lows, highs = (np.array(columns[name + suffix], np.float64) for suffix in ("", "_low", "_high"))
+        clusters, positions = np.argsort(-rates, kind="stable")[:shown_count], np.arange(shown_count)
+        has_own_rows = np.array(report.cluster_sizes)[clusters] > 0
+        axes.vlines(positions, lows[clusters], highs[clusters], color="0.6", label="95% interval")
+        for is_shown, label, color in ((has_own_rows, "With", "C0"), (~has_own_rows, "Without", "white")):
+            style: dict[str, Any] = {"color": color, "edgecolors": "C0", "zorder": 3, "clip_on": False}
+            axes.scatter(positions[is_shown], rates[clusters][is_shown], label=f"{label} own rows", **style)
+        axes.set_yscale("symlog", linthresh=LINEAR_RATE_LIMIT, linscale=0.5)
+        axes.set_ylabel(name, parse_math=False)
+        axes.set_xticks(positions, list(map(str, clusters)), fontsize=7, rotation=90)
+        axes.set(ylim=(0, 1), xlabel=f"Cluster (the {shown_count} highest rates of {len(rates)})")
+        axes.grid(axis="y", alpha=0.3)
+        axes.legend(loc="upper right")
+    return _encode_svg(figure)
+
+
+def _encode_svg(figure: "Figure") -> bytes:
     image = io.BytesIO()
     figure.savefig(image, format="svg", metadata={"Date": None})
     return image.getvalue()

@@ -1,17 +1,21 @@
-"""The content of a report and its files. Every count is of the holder's own rows (journal/holder-report.md)."""
+"""A report and its files. Only `cluster_statistics` counts other holders' rows (journal/holder-report.md)."""
 
 import csv
 import io
 import itertools
 import os
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from coded_kmeans.client.cluster_statistics import compute_columns, convert_to_lists
 from coded_kmeans.client.output_directory import replace_files, report_write_errors
+from coded_kmeans.client.report.changes import Changes, compare_clusters
 from coded_kmeans.client.result import (
+    Result,
     describe_duplicate_clusters,
     list_duplicate_clusters,
     list_withheld_clusters,
@@ -19,8 +23,10 @@ from coded_kmeans.client.result import (
 from coded_kmeans.client.scoring import DistanceTotals
 from coded_kmeans.client.transfer.history import History
 from coded_kmeans.lloyd.layout import WITHHELD
+from coded_kmeans.lloyd.quantization import dequantize_centers
 
 REPORT_FORMAT_VERSION = 1
+RATE_PLOT_NAME = "cluster_rates.svg"
 
 
 class IterationSummary(msgspec.Struct, frozen=True):
@@ -69,14 +75,19 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     notes: list[str]
     clusters: list[ClusterSummary]
     convergence: list[IterationSummary]
+    outcome_names: list[str] = []
+    cluster_statistics: dict[str, list[Any]] | None = None
+    """As `Result.cluster_statistics`, with None for a missing rate."""
+    changes: Changes | None = None
+    """Since the download `previous`."""
 
     @property
     def cluster_sizes(self) -> list[int]:
         return [cluster.row_count for cluster in self.clusters]
 
     def save(self, output_directory: str | os.PathLike[str]) -> None:
-        """Write convergence.csv, convergence.svg and, last, report.json."""
-        from coded_kmeans.client.report.plot import draw_convergence  # Importing matplotlib is slow.
+        """Write convergence.csv, convergence.svg, with statistics cluster_rates.svg and, last, report.json."""
+        from coded_kmeans.client.report.plot import draw_convergence, draw_rates  # Importing matplotlib is slow.
 
         table = io.StringIO()
         rows = map(msgspec.structs.astuple, self.convergence)
@@ -84,16 +95,27 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
         contents = {
             "convergence.csv": table.getvalue().encode(),
             "convergence.svg": draw_convergence(self),
+            **({RATE_PLOT_NAME: draw_rates(self)} if self.cluster_statistics else {}),
             "report.json": msgspec.json.format(msgspec.json.encode(self)) + b"\n",
         }
-        with report_write_errors(directory := Path(output_directory)), replace_files(directory) as files:
+        directory = Path(output_directory)
+        with report_write_errors(directory), replace_files(directory, lambda: [RATE_PLOT_NAME]) as files:
             for name, content in contents.items():
                 with files.create_file(name) as file:
                     file.write(content)
 
 
-def create_report(history: History, upload_name: str | None = None, totals: DistanceTotals | None = None) -> Report:
-    """`totals` are those of the upload `upload_name` in the last iteration of `history`."""
+def create_report(
+    history: History,
+    upload_name: str | None = None,
+    totals: DistanceTotals | None = None,
+    previous_result: Result | None = None,
+    source_job_id: str | None = None,
+) -> Report:
+    """`totals` are those of the upload `upload_name` in the last iteration of `history`.
+
+    `source_job_id` is the job that this one has started from.
+    """
     centers, parameters = history.quantized_centers, history.parameters
     step, withheld_clusters = parameters.step, list_withheld_clusters(centers[-1])
     shifts = np.full((len(centers), parameters.cluster_count), np.nan)
@@ -111,6 +133,13 @@ def create_report(history: History, upload_name: str | None = None, totals: Dist
         )
         for index, (row_count, shift) in enumerate(zip(history.cluster_sizes, shifts[-1].tolist(), strict=True))
     ]
+    columns, changes = compute_columns(history.statistics, parameters) if history.statistics else None, None
+    if previous_result:
+        final_centers = np.where(centers[-1] == WITHHELD, np.nan, dequantize_centers(centers[-1], parameters))
+        keeps_indexes = previous_result.job_id in (source_job_id, history.job_id)
+        changes = compare_clusters(
+            parameters, final_centers, history.cluster_sizes, columns, previous_result, keeps_indexes
+        )
     report = Report(
         job_id=history.job_id,
         iteration=len(centers),
@@ -125,6 +154,9 @@ def create_report(history: History, upload_name: str | None = None, totals: Dist
         unmoved_clusters=np.flatnonzero(is_unmoved.all(axis=0)).tolist() if len(centers) > 1 else [],
         notes=[],
         clusters=clusters,
+        outcome_names=list(parameters.outcome_names),
+        cluster_statistics=convert_to_lists(columns) if columns else None,
+        changes=changes,
         convergence=list(
             map(_summarize_iteration, itertools.count(1), centers, shifts, [None, *history.changed_label_counts])
         ),

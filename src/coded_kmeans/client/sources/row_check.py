@@ -44,7 +44,8 @@ def check_sources(
     is_used = np.zeros((feature_count, 1 << level_bits), bool)
     scan = UploadScan(sources, parameters, allow_duplicate=allow_duplicate)
     for quantized_rows in scan.read_chunks():
-        is_used[np.arange(feature_count), quantized_rows >> (parameters.precision_bits - level_bits)] = True
+        levels = quantized_rows[:, :feature_count] >> (parameters.precision_bits - level_bits)
+        is_used[np.arange(feature_count), levels] = True
     names = parameters.feature_names or map(str, range(feature_count))
     available_counts = quantize_rows(np.array([parameters.upper_bounds]), parameters, "upper_bounds")[0] + 1
     counts = (each.tolist() for each in (available_counts, is_used.sum(axis=1), scan.clipped_counts, scan.null_counts))

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from coded_kmeans.client.sources.chunking import rechunk_rows
 from coded_kmeans.client.sources.file_listing import FileSources
+from coded_kmeans.client.sources.outcome_columns import append_outcomes, drop_outcomes
 from coded_kmeans.client.sources.row_multiset import HASH_WORD_COUNT, sum_row_hashes
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.errors import InvalidInputError
@@ -58,7 +59,7 @@ class UploadScan:
         return sum(self.row_counts.values())
 
     def read_chunks(self) -> Iterator[NDArray[np.uint32]]:
-        """Yield the quantized rows."""
+        """Yield the quantized rows with their outcomes. Rows that differ only in those count as the same."""
         names_by_digest: dict[bytes, str] = {}
         for source in self._sources:
             hash_sum, transformer = np.zeros_like(self.hash_sum), create_transformer(source, self._parameters)
@@ -66,7 +67,7 @@ class UploadScan:
                 self.row_counts[source.name] += len(rows)
                 if self._parameters.clip:
                     self.clipped_counts += _count_clipped_values(rows, self._parameters)
-                hash_sum += sum_row_hashes(quantized_rows)
+                hash_sum += sum_row_hashes(quantized_rows[:, : self._parameters.feature_count])
                 yield quantized_rows
             if self._parameters.transforms:
                 self.null_counts += transformer.null_counts
@@ -165,7 +166,7 @@ def get_chunk_row_count(parameters: JobParameters) -> int:
 def read_quantized_chunks(
     sources: Sequence[RowSource], parameters: JobParameters
 ) -> Iterator[tuple[NDArray[Any], NDArray[np.uint32]]]:
-    """Validate the rows, and yield each chunk in transformed units and quantized."""
+    """Validate the rows, and yield each chunk's features in transformed units, and quantized with its outcomes."""
     for source in sources:
         yield from _quantize_source(source, create_transformer(source, parameters), parameters)
 
@@ -178,8 +179,10 @@ def _quantize_source(
     source: RowSource, transformer: RowTransformer, parameters: JobParameters
 ) -> Iterator[tuple[NDArray[Any], NDArray[np.uint32]]]:
     row_index = 0
-    for rows in map(transformer.transform_rows, source.read_chunks(get_chunk_row_count(parameters))):
-        yield rows, quantize_rows(rows, parameters, source.name, row_index).astype("<u4")
+    for chunk in source.read_chunks(get_chunk_row_count(parameters)):
+        rows = transformer.transform_rows(drop_outcomes(chunk, parameters))
+        quantized_rows = quantize_rows(rows, parameters, source.name, row_index)
+        yield rows, append_outcomes(quantized_rows, chunk, parameters, source.name, row_index)
         row_index += len(rows)
 
 

@@ -92,17 +92,21 @@ def open_job_sources(
 ) -> list[RowSource]:
     """Return sources with the job's columns and nullable features. They yield rows in input units.
 
-    Unless `is_upload` is set, the caller makes one pass, and then calls `check_files_are_unchanged`.
+    With `is_upload`, the outcomes follow the features. Otherwise the caller makes one pass, and then calls
+    `check_files_are_unchanged`.
     """
     nullable_indexes = find_nullable_indexes(parameters.transforms)
     bounds = invert_transforms(
         np.array([parameters.lower_bounds, parameters.upper_bounds], np.float64), parameters.transforms
     )
+    names = parameters.feature_names
+    if is_upload and parameters.outcome_names:
+        names += parameters.outcome_names
+        nullable_indexes.update(range(parameters.feature_count, len(names)))  # `append_outcomes` refuses a null.
+        bounds = np.hstack([bounds, np.repeat([[0.0], [1.0]], parameters.outcome_count, axis=1)])
     if parameters.clip and not (is_upload and parameters.maximum_clipped_fraction <= 0.5):
         bounds = np.array(UNBOUNDED)  # A reading is valid even if most of its values are outside the bounds.
-    return open_sources(
-        data, parameters.feature_names, expected_column_digest, nullable_indexes, bounds, is_single_pass=not is_upload
-    )
+    return open_sources(data, names, expected_column_digest, nullable_indexes, bounds, is_single_pass=not is_upload)
 
 
 def open_sources(

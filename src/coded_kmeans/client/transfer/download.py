@@ -1,4 +1,4 @@
-"""The download of one committed iteration: the centers and the caller's labels."""
+"""The download of one committed iteration: the centers, any statistics, and the caller's labels."""
 
 import contextlib
 import functools
@@ -10,7 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coded_kmeans.api.requests import LocateResult, ResultLocation, Segment
-from coded_kmeans.api.worker_requests import ReadCenters, ReadLabels
+from coded_kmeans.api.worker_requests import ReadCenters, ReadLabels, ReadStatistics
+from coded_kmeans.client.cluster_statistics import ReleasedStatistics
 from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.result import Result, split_labels
@@ -65,7 +66,7 @@ async def _read_result(
     download, parameters = Download(session, job_id, location), location.parameters
     row_counts = [sum(segment.row_count for segment in segments) for segments in location.uploads.values()]
     on_progress(0, sum(row_counts))
-    quantized_centers = await download.read_centers()
+    quantized_centers, statistics = await download.read_centers(), await download.read_statistics()
     labels = await download.read_labels(list_segments(location), on_progress)
     return Result(
         column_digest=location.column_digest,
@@ -80,6 +81,7 @@ async def _read_result(
         quantized_centers=quantized_centers,
         labels_=labels,
         labels_by_upload=dict(zip(location.uploads, split_labels(labels, row_counts), strict=True)),
+        released_statistics=statistics,
     )
 
 
@@ -147,6 +149,17 @@ class Download:
                 if results:
                     return results[0]
         raise errors[0]
+
+    async def read_statistics(self) -> ReleasedStatistics | None:
+        """Return None unless the iteration is the final one of a job with outcomes."""
+        location, layout = self._location, self._layout
+        if not location.parameters.outcome_names or location.iteration < location.parameters.iteration_count:
+            return None
+        request = ReadStatistics(self._job_id, location.iteration, location.transfer_id)
+        reader = ShareReader(
+            self._session, location, 0, request, layout.get_format("statistics"), layout.decode_centers
+        )
+        return ReleasedStatistics(location.size_step_bits, tuple(map(tuple, (await reader.read_object()).tolist())))
 
     def _plan_label_reads(self, segments: list[Segment], labels: NDArray[np.int32]) -> Iterator[list[_LabelTarget]]:
         """Yield the segments of each read. They belong to one group."""

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coded_kmeans.api.requests import ResultLocation
+from coded_kmeans.client.cluster_statistics import ReleasedStatistics
 from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.transfer.download import Download, follow_transfers, list_segments, locate_result
@@ -29,6 +30,7 @@ class History:
     """Of iterations 2 to n: the caller's rows whose label differs from that of the preceding iteration."""
     cluster_sizes: list[int]
     """The caller's rows in each cluster of iteration n."""
+    statistics: ReleasedStatistics | None = None
 
 
 async def download_history(
@@ -56,7 +58,8 @@ async def _read_history(
             scope.start_task(read_centers(each))
         await scope.wait_for_tasks()
     counts = await _count_labels(session, job_id, [locations[each] for each in iterations], on_progress)
-    return History(job_id, last_location.parameters, [centers[each] for each in iterations], *counts)
+    statistics = await Download(session, job_id, last_location).read_statistics()
+    return History(job_id, last_location.parameters, [centers[each] for each in iterations], *counts, statistics)
 
 
 async def _count_labels(

@@ -9,7 +9,7 @@ from collections.abc import Callable
 import numpy as np
 
 from coded_kmeans.api.requests import ResultLocation
-from coded_kmeans.api.worker_requests import ReadCenters, ReadLabels
+from coded_kmeans.api.worker_requests import ReadCenters, ReadLabels, ReadStatistics
 from coded_kmeans.client.connections.peers import WorkerCall, check_quorum
 from coded_kmeans.client.connections.session import Session
 from coded_kmeans.client.connections.task_scope import TaskScope
@@ -42,7 +42,7 @@ class ShareReader:
         session: Session,
         location: ResultLocation,
         group_index: int,
-        request: ReadCenters | ReadLabels,
+        request: ReadCenters | ReadStatistics | ReadLabels,
         share_format: ObjectFormat,
         decode: Callable[[Shares], Array],
     ) -> None:

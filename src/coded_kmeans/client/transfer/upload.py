@@ -13,6 +13,7 @@ import msgspec
 
 from coded_kmeans.api.holder_minimums import HolderMinimums
 from coded_kmeans.api.messages import Encoding
+from coded_kmeans.api.outcome_consent import OutcomeConsent
 from coded_kmeans.api.upload_requests import (
     MAXIMUM_NAME_LENGTH,
     BeginUpload,
@@ -42,6 +43,7 @@ from coded_kmeans.errors import CodedKMeansError, InvalidInputError, PermissionD
 from coded_kmeans.fields.field import Array
 from coded_kmeans.lloyd.commitment import compute_commitments
 from coded_kmeans.lloyd.layout import ShareLayout, encode_rows
+from coded_kmeans.lloyd.parameters import JobParameters
 
 PIPELINE_BYTES = 1280 * 2**20
 """The memory for segments that do not have their quorum yet."""
@@ -70,11 +72,17 @@ class Uploader:
     session: Session
     fingerprint_key: bytes = field(repr=False)
     minimums: HolderMinimums
+    outcome_consent: OutcomeConsent
+
+    def check_job(self, job_id: str, parameters: JobParameters) -> None:
+        """Raise RefusedError unless the holder's own limits allow an upload to the job."""
+        self.minimums.check_job(job_id, parameters)
+        self.outcome_consent.check_job(job_id, parameters)
 
     async def scan_rows(self, job_id: str, data: UploadData, name: str | None, allow_duplicate: bool) -> ScannedUpload:
         has_explicit_name, name = name is not None, select_upload_name(data, name)
         settings = await self.session.coordinator_pool.call(GetUploadSettings(job_id), UploadSettings)
-        self.minimums.check_job(job_id, settings.parameters)
+        self.check_job(job_id, settings.parameters)
         sources = await asyncio.to_thread(open_job_sources, data, settings.parameters)
         rows = await ScannedRows.scan_sources(sources, settings.parameters, allow_duplicate=allow_duplicate)
         if name is None:
@@ -202,9 +210,10 @@ class _Upload:
         segment_rows = self._rows.read_segments(plan.segments[0].row_count)
         pipeline_depth = self._compute_pipeline_depth(plan.segments[0].row_count)
         stored_encodings: dict[str, StoredEncoding] = {}
+        outcome_count = self._layout.parameters.outcome_count
 
         async def store_segment(segment: PlannedSegment, quantized_rows: Array) -> None:
-            encode = functools.partial(encode_rows, quantized_rows, self._layout.group)
+            encode = functools.partial(encode_rows, quantized_rows, self._layout.group, outcome_count)
             commit = functools.partial(compute_commitments, group=self._layout.group)
             worker_indexes = plan.groups[segment.group_index]
             stored_encodings[segment.key] = await writer.store_encoding(segment.key, worker_indexes, encode, commit)

@@ -200,6 +200,7 @@ class JobQueries:
             job=self._summarize_job(job),
             shape_number=self._context.cluster.shape_number,
             transfer_id=progress.transfer.transfer_id if progress.transfer else None,
+            size_step_bits=progress.size_step_bits,
         )
 
     async def _list_tasks(self, job_id: str) -> TaskList:

@@ -2,7 +2,8 @@
 
 Pass `p` labels the rows under centers `C_p`. With `c` iterations committed, the totals of pass `c` are gathered in the
 home group, which computes `C_(c+1)` and scatters it. Pass `c + 1` follows, and then commit `c + 1`.
-`start.py` has the tasks that make `C_0`.
+`start.py` has the tasks that make `C_0`. In a job with outcomes, their totals are gathered after the last pass, and the
+home group computes the statistics before the last commit.
 
 A batch that has a copy is ready in two groups. The first result counts, and its outputs stay in the group that made it.
 """
@@ -15,10 +16,12 @@ from collections.abc import Iterator
 from dataclasses import replace
 from typing import Literal
 
+import msgspec
+
 from coded_kmeans.api.objects import ObjectKind, compute_token, format_object_name
 from coded_kmeans.api.records import Batch, Commit
 from coded_kmeans.api.requests import TaskKind
-from coded_kmeans.api.tasks import AssignTask, JobTask, JoinTask, TransferPart, TransferTask, UpdateTask
+from coded_kmeans.api.tasks import AssignTask, JoinTask, StatisticsTask, TransferPart, TransferTask, UpdateTask
 from coded_kmeans.coordinator.state.batch_parts import BatchPart, find_finished_prefixes
 from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskKey
 from coded_kmeans.coordinator.state.job_records import JobRecords
@@ -26,7 +29,7 @@ from coded_kmeans.coordinator.state.live_objects import list_update_outputs
 from coded_kmeans.coordinator.state.ready_task import PlacedTask, ReadyTask
 from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX, JobStart, create_ready_task
 from coded_kmeans.lloyd.layout import CountRanges
-from coded_kmeans.planning.sizing import choose_updated_cluster_count
+from coded_kmeans.planning.sizing import choose_statistics_cluster_count, choose_updated_cluster_count
 
 
 class JobIterations:
@@ -38,6 +41,8 @@ class JobIterations:
         yield from self._iterate_assignments(self._job.committed_iteration)
         yield from self._iterate_update_tasks()
         yield from self._iterate_assignments(self._job.committed_iteration + 1)
+        if self._records.sums_outcomes(self._job.committed_iteration + 1):
+            yield from self._iterate_statistics_tasks()
 
     def iterate_early_batches(self) -> Iterator[ReadyTask]:
         """Yield the batches without a copy whose group has the previous pass's centers, but not yet their own."""
@@ -60,12 +65,15 @@ class JobIterations:
         fallback = records.commits[-1].fallback if records.commits else self._start.get_fallback()
         if not (centers and labels and releases) or (self._job.parameters.has_fallback_centers and not fallback):
             return None
+        statistics = self._get_output(iteration, "statistics", 0, "statistics")
+        if records.sums_outcomes(iteration) and not statistics:
+            return None
         results = [records.find_batch_result(iteration, batch) for batch in records.batches]
         label_groups = tuple(each.group_index for each in results if each)
         counts = self._get_update_output(HOME_GROUP_INDEX, "counts") if records.stores_counts(iteration - 1) else None
-        return Commit(
-            iteration, centers, labels, releases, label_groups, records.release_size, counts=counts, fallback=fallback
-        )
+        home_objects = {"counts": counts, "fallback": fallback, "statistics": statistics}
+        commit = Commit(iteration, centers, labels, releases, label_groups, records.release_size)
+        return msgspec.structs.replace(commit, **home_objects)
 
     def _get_output(self, pass_index: int, kind: TaskKind, number: int, object_kind: ObjectKind) -> str | None:
         result = self._records.results.get(TaskKey(self._job.job_id, pass_index, kind, number))
@@ -90,19 +98,19 @@ class JobIterations:
         names = [self._get_update_output(HOME_GROUP_INDEX, kind) for kind in kinds]
         return tuple(TransferPart(kind, (name,)) for kind, name in zip(kinds, names, strict=True) if name)
 
-    def _get_batch_totals(self, group_index: int) -> dict[int, str | None]:
+    def _get_batch_totals(self, pass_index: int, kind: ObjectKind, group_index: int) -> dict[int, str | None]:
         """Return by batch index the totals that the group has computed, and None for those that it still may."""
-        pass_index, totals = self._job.committed_iteration, {}
+        totals = {}
         for batch in self._records.get_batches(pass_index):
             result = self._records.find_batch_result(pass_index, batch)
             if group_index in ((result.group_index,) if result else self._records.get_batch_groups(batch)):
-                name = format_object_name(self._job.job_id, "totals", result.attempt_id) if result else None
+                name = format_object_name(self._job.job_id, kind, result.attempt_id) if result else None
                 totals[batch.index] = name
         return totals
 
-    def _compute_gather_number(self, group_index: int, batch_indexes: list[int]) -> int:
+    def _compute_gather_number(self, pass_index: int, group_index: int, batch_indexes: list[int]) -> int:
         """A batch whose result was lost may run again in another group. No earlier gather must then be used."""
-        batches = self._records.get_batches(self._job.committed_iteration)
+        batches = self._records.get_batches(pass_index)
         if batch_indexes == [batch.index for batch in batches if batch.group_index == group_index]:
             return group_index
         return self._records.cluster.group_count + int(compute_token(group_index, *batch_indexes)[:15], 16)
@@ -172,36 +180,60 @@ class JobIterations:
         labels = list_names("labels", pass_index > 0)
         totals = list_names("totals", pass_index < job.parameters.iteration_count)
         holder_count = records.get_release_rule(pass_index).holder_count
-        task = JoinTask(job.parameters, batch.block_count, labels, totals, holder_count)
+        outcomes = list_names("outcomes", records.sums_outcomes(pass_index))
+        task = JoinTask(job.parameters, batch.block_count, labels, totals, holder_count, outcomes)
         key = TaskKey(job.job_id, pass_index, "join", int(compute_token(*attempt_ids)[:15], 16))
         result_key = TaskKey(job.job_id, pass_index, "assign", batch.index)
         return ReadyTask(key, batch.group_index, records.layout.group, task, batch.row_count, result_key=result_key)
 
-    def _iterate_update_tasks(self) -> Iterator[ReadyTask]:
-        job, pass_index = self._job, self._job.committed_iteration
-        rule = self._records.get_release_rule(pass_index)
-
-        def create_task(kind: TaskKind, number: int, group_index: int, task: JobTask) -> ReadyTask:
-            key = TaskKey(job.job_id, pass_index, kind, number)
-            return ReadyTask(key, group_index, self._records.layout.group, task)
-
-        home_totals = list(self._get_batch_totals(HOME_GROUP_INDEX).values())
-        for group_index in range(HOME_GROUP_INDEX + 1, self._records.cluster.group_count):
-            if totals := self._get_batch_totals(group_index):
-                number = self._compute_gather_number(group_index, list(totals))
+    def _plan_gathers(
+        self, pass_index: int, kind: Literal["totals", "outcomes"]
+    ) -> tuple[list[ReadyTask], tuple[str, ...]]:
+        """Return the gathers whose inputs exist and, once all have ended, the home group's parts of the totals."""
+        records, job, gathers = self._records, self._job, []
+        home_totals = list(self._get_batch_totals(pass_index, kind, HOME_GROUP_INDEX).values())
+        for group_index in range(HOME_GROUP_INDEX + 1, records.cluster.group_count):
+            if totals := self._get_batch_totals(pass_index, kind, group_index):
+                number = self._compute_gather_number(pass_index, group_index, list(totals))
                 inputs = _require_all(list(totals.values()))
-                home_totals.append(self._get_output(pass_index, "gather", number, "totals") if inputs else None)
-                if inputs and not self._list_update_parts():
-                    part = TransferPart("totals", inputs, holder_count=rule.holder_count)
-                    gather = TransferTask(job.parameters, (part,), HOME_GROUP_INDEX)
-                    yield create_task("gather", number, group_index, gather)
-            if parts := self._list_update_parts():
-                scatter = TransferTask(job.parameters, parts, group_index)
-                yield create_task("scatter", group_index, HOME_GROUP_INDEX, scatter)
-        if (inputs := _require_all(home_totals)) and (centers := self._get_centers(pass_index, HOME_GROUP_INDEX)):
+                home_totals.append(self._get_output(pass_index, "gather", number, kind) if inputs else None)
+                if inputs:
+                    part = TransferPart(kind, inputs, holder_count=records.get_release_rule(pass_index).holder_count)
+                    task = TransferTask(job.parameters, (part,), HOME_GROUP_INDEX)
+                    key = TaskKey(job.job_id, pass_index, "gather", number)
+                    gathers.append(ReadyTask(key, group_index, records.layout.group, task))
+        return gathers, _require_all(home_totals)
+
+    def _iterate_statistics_tasks(self) -> Iterator[ReadyTask]:
+        """Yield the gathers of the last pass, and then the next part of the statistics."""
+        records, job, pass_index = self._records, self._job, self._job.parameters.iteration_count
+        results = {key.number: each for key, each in records.results.items() if key.kind == "statistics"}
+        if 0 in results:
+            return
+        gathers, totals = self._plan_gathers(pass_index, "outcomes")
+        yield from gathers
+        if totals:
+            cluster_count, budget_bytes = job.parameters.cluster_count, records.cluster.batch_budget_bytes
+            start = cluster_count - min(results, default=cluster_count)
+            count = choose_statistics_cluster_count(records.layout, job.row_count, budget_bytes)
+            end = min(start + count, cluster_count)
+            previous = self._get_output(pass_index, "statistics", cluster_count - start, "statistics")
+            task = StatisticsTask(job.parameters, job.row_count, totals, records.size_step_bits, (start, end), previous)
+            key = TaskKey(job.job_id, pass_index, "statistics", cluster_count - end)
+            yield ReadyTask(key, HOME_GROUP_INDEX, records.layout.group, task)
+
+    def _iterate_update_tasks(self) -> Iterator[ReadyTask]:
+        job, pass_index, group = self._job, self._job.committed_iteration, self._records.layout.group
+        if parts := self._list_update_parts():
+            for group_index in range(HOME_GROUP_INDEX + 1, self._records.cluster.group_count):
+                key = TaskKey(job.job_id, pass_index, "scatter", group_index)
+                yield ReadyTask(key, HOME_GROUP_INDEX, group, TransferTask(job.parameters, parts, group_index))
+            return
+        gathers, inputs = self._plan_gathers(pass_index, "totals")
+        yield from gathers
+        if inputs and (centers := self._get_centers(pass_index, HOME_GROUP_INDEX)):
             select_part = functools.partial(self._plan_update, inputs, centers)
-            if not self._list_update_parts():
-                yield create_ready_task(self._records.layout.group, select_part(1)._replace(select_part=select_part))
+            yield create_ready_task(group, select_part(1)._replace(select_part=select_part))
 
     def _plan_update(self, totals: tuple[str, ...], centers: str, fraction: float) -> PlacedTask:
         """Return the whole update, or its next part. That reads the centers and flags of the previous part."""

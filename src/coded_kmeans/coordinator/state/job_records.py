@@ -17,7 +17,7 @@ from coded_kmeans.coordinator.state.uploads.manifest_index import ManifestIndex
 from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.errors import RefusedError
 from coded_kmeans.lloyd.layout import ShareLayout
-from coded_kmeans.lloyd.release import ReleaseRule, choose_release_rule
+from coded_kmeans.lloyd.release import ReleaseRule, choose_release_rule, choose_size_step_bits
 
 
 @dataclass(frozen=True)
@@ -203,6 +203,14 @@ class JobRecords:
     @property
     def release_size(self) -> int:
         return self.job.parameters.get_release_size(len(self.holders))
+
+    @property
+    def size_step_bits(self) -> int:
+        return choose_size_step_bits(self.job.parameters, len(self.holders))
+
+    def sums_outcomes(self, pass_index: int) -> bool:
+        """Return whether the batches of the pass store an object of kind "outcomes" in place of their totals."""
+        return bool(self.job.parameters.outcome_names) and pass_index == self.job.parameters.iteration_count
 
     def stores_counts(self, pass_index: int) -> bool:
         """Return whether the update after pass `pass_index` keeps its cluster counts for a warm start."""

@@ -91,6 +91,8 @@ def _iterate_part_outputs(records: JobRecords, result: TaskResult) -> _Objects:
     if pass_index < records.job.parameters.iteration_count:
         holder_count = records.get_release_rule(pass_index).holder_count
         yield format_name("totals"), result.group_index, get_format("totals", holder_count=holder_count)
+    if records.sums_outcomes(pass_index):
+        yield format_name("outcomes"), result.group_index, get_format("outcomes")
 
 
 def _iterate_task_outputs(records: JobRecords) -> _Objects:
@@ -111,6 +113,11 @@ def _iterate_task_outputs(records: JobRecords) -> _Objects:
         ):
             totals_format = get_format("totals", holder_count=records.get_release_rule(pass_index).holder_count)
             yield format_name("totals"), HOME_GROUP_INDEX if kind == "gather" else result.group_index, totals_format
+        if kind in ("assign", "gather") and records.sums_outcomes(pass_index):
+            group_index = HOME_GROUP_INDEX if kind == "gather" else result.group_index
+            yield format_name("outcomes"), group_index, get_format("outcomes")
+        if kind == "statistics":
+            yield format_name("statistics"), HOME_GROUP_INDEX, get_format("statistics")
         if kind == "part":
             yield from _iterate_part_outputs(records, result)
         if kind == "assign" and pass_index:

@@ -32,7 +32,7 @@ def list_objects_without_quorum(context: Context, commit: Commit) -> list[str]:
     locations, quorum = context.registry.location_masks, context.cluster.group.quorum
     return [
         name
-        for name in filter(None, (*commit.centers, *commit.releases, commit.counts, *commit.labels))
+        for name in filter(None, (*commit.centers, *commit.releases, commit.counts, commit.statistics, *commit.labels))
         if all((locations.get(name, 0) & mask).bit_count() < quorum for mask in members)
     ]
 
@@ -42,7 +42,7 @@ def _find_groups_without_quorum(context: Context, progress: JobProgress, commit:
 
 
 def _compute_quorum_token(commit: Commit, group_index: int) -> str:
-    return compute_token(group_index, *commit.centers, *commit.labels)
+    return compute_token(group_index, *commit.centers, *commit.labels, commit.statistics or "")
 
 
 def list_quorum_tokens(context: Context) -> tuple[str, ...]:

@@ -47,7 +47,7 @@ from coded_kmeans.lloyd.release import (
     keeps_source_flags,
     projects_flagged_centers,
 )
-from coded_kmeans.lloyd.seeding.plan import choose_sampled_rows, count_omitted_uploads, count_sampled_rows
+from coded_kmeans.lloyd.seeding.plan import SeedingPlan, choose_sampled_rows, count_omitted_uploads, count_sampled_rows
 from coded_kmeans.lloyd.seeding.reseeding import get_reseeding_format
 from coded_kmeans.lloyd.seeding.rounds import get_state_format
 from coded_kmeans.planning.sample_parts import DivisibleTask, count_units, get_output_shape
@@ -199,8 +199,7 @@ class JobStart:
             outputs = [names for kind in self._sample_task_shapes for names in self._list_outputs_by_task(kind)]
             return StartProgress("sampling", sum(map(bool, outputs)), len(outputs))
         if self._is_reseeding and not self._get_output("reseed", 0, "release"):
-            step_count = cluster_count + len(self._sample.later_tasks.plan.reseeding_rounds)
-            return StartProgress("reseeding", self._count_reseeding_steps(), step_count)
+            return StartProgress("reseeding", self._count_reseeding_steps(), len(self._reseeding_plan.reseeding_steps))
         if (chosen_count := self._count_chosen_centers()) < cluster_count and not self._is_reseeding:
             return StartProgress("choosing", chosen_count, cluster_count)
         return StartProgress("perturbing", max(chosen_count - cluster_count, 0), cluster_count)
@@ -298,11 +297,16 @@ class JobStart:
         numbers, index = [key.number for key in self.results if key.kind == "trial"], self._count_chosen_centers()
         return [number for number in numbers if number // self._sample.later_tasks.plan.trial_count == index]
 
+    @property
+    def _reseeding_plan(self) -> SeedingPlan:
+        added_count = self.job.warm_start.added_cluster_count if self.job.warm_start else 0
+        return SeedingPlan(self.job.parameters, self._sample.later_tasks.plan.row_count, added_count)
+
     def _create_reseed_task(self, packed: tuple[str, ...], fraction: float) -> PlacedTask:
-        copies, plan = self._list_copies(), self._sample.later_tasks.plan
+        copies, plan = self._list_copies(), self._reseeding_plan
         flags, first = (copies.get("release"), self._choose_minimum_source_count()), self._count_reseeding_steps()
         splits = list_reseeding_splits(self.layout, plan, self.job.batch_block_limit, self._projects_centers())
-        bounds = [0, *splits, plan.parameters.cluster_count + len(plan.reseeding_rounds)]
+        bounds = [0, *splits, len(plan.reseeding_steps)]
         steps = next(range(*each) for each in itertools.pairwise(bounds) if each[1] > first)
         stop = min(first + _scale_count(len(steps), fraction), steps.stop)
         end, state = stop if stop < bounds[-1] else None, self._get_output("reseed", first, "seeding")
@@ -310,7 +314,7 @@ class JobStart:
         task = ReseedTask(*arguments, *flags, first, end, state, self._projects_centers(), copies.get("fallback"))
         size = self._choose_large_cluster_size()
         task = replace(task, perturbs_fallback=self._perturbs_fallback(), large_cluster_size=size)
-        return self._create_task("reseed", end or 0, task)
+        return self._create_task("reseed", end or 0, replace(task, added_cluster_count=plan.added_count))
 
     def _count_reseeding_steps(self) -> int:
         return max((key.number for key in self.results if key.kind == "reseed"), default=0)
@@ -363,7 +367,9 @@ class JobStart:
         """Yield the tasks whose inputs exist. Some may have a result already."""
         job, source = self.job, self.job.warm_start
         if source and job.is_copying_centers:
-            yield self._create_task("copy", 0, CopyTask(job.parameters, *source.object_names))
+            yield self._create_task(
+                "copy", 0, CopyTask(job.parameters, *source.object_names, source.added_cluster_count)
+            )
         elif job.state != "running" or job.committed_iteration or job.initial_centers:
             return
         elif centers := self.get_centers(HOME_GROUP_INDEX):

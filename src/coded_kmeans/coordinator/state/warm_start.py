@@ -56,6 +56,7 @@ async def plan_warm_start(context: Context, request: CreateJob) -> WarmStart | N
         minimum_cluster_size=source.job.parameters.minimum_cluster_size,
         fallback=commit.fallback,
         is_fallback_from_file=source.start.is_fallback_from_file(),
+        added_cluster_count=request.parameters.cluster_count - source.job.parameters.cluster_count,
     )
 
 

@@ -22,7 +22,7 @@ RESEEDING_ROW_COUNT = 2**12
 RESEEDING_DISTANCE_COUNT = 2**19
 """Limits the sample of a reseeding with many clusters, because one task compares all its distances."""
 RESEEDING_ROUND_COUNT = 4
-"""The most centers that one warm start replaces. Every round runs, because the number of empty centers is secret."""
+"""The most empty centers that one warm start replaces. Every round runs, because their number is secret."""
 COMPARABLE_BITS = 53
 """A difference takes one more bit, and the highest privacy threshold 7 guard bits of the field's 61."""
 DRAW_BITS = 20
@@ -106,6 +106,8 @@ class SeedingPlan:
     parameters: JobParameters
     row_count: int
     """Of the sample."""
+    added_count: int = 0
+    """The last clusters of a warm start, which its source lacks."""
 
     @property
     def trial_count(self) -> int:
@@ -113,8 +115,18 @@ class SeedingPlan:
         return 2 * (2 + int(math.log(self.parameters.cluster_count)))
 
     @property
+    def copied_count(self) -> int:
+        return self.parameters.cluster_count - self.added_count
+
+    @property
     def reseeding_rounds(self) -> range:
-        return range(min(RESEEDING_ROUND_COUNT, self.parameters.cluster_count))
+        """One for each added cluster, and then those for the empty ones."""
+        return range(self.added_count + min(RESEEDING_ROUND_COUNT, self.copied_count))
+
+    @property
+    def reseeding_steps(self) -> range:
+        """One for each copied center, and then one for each round."""
+        return range(self.copied_count + len(self.reseeding_rounds))
 
     @property
     def projection_stride(self) -> int:

@@ -108,12 +108,16 @@ def choose_replacements(
     source_counts: NDArray[np.int64],
     is_flagged: NDArray[np.bool_],
 ) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
-    """Return the indexes of the empty `centers` that a warm start replaces, and their quantized replacements."""
-    plan = SeedingPlan(parameters, len(sample))
+    """Return the indexes of the added and of the empty centers that a warm start reseeds, and their quantized rows.
+
+    `centers` and `source_counts` are those of the source's clusters. The job's further clusters are the added ones.
+    """
+    plan = SeedingPlan(parameters, len(sample), parameters.cluster_count - len(centers))
     rows = sample >> plan.dropped_bits
     distances = np.stack([((rows - center) ** 2).sum(axis=1) for center in centers >> plan.dropped_bits])
     nearest_indexes = distances.argmin(axis=0)
-    indexes = np.setdiff1d(np.flatnonzero(source_counts == 0), nearest_indexes)[: len(plan.reseeding_rounds)]
+    empty_indexes = np.setdiff1d(np.flatnonzero(source_counts == 0), nearest_indexes)
+    indexes = np.append(np.arange(len(centers), parameters.cluster_count), empty_indexes)[: len(plan.reseeding_rounds)]
     is_ignored = is_flagged[nearest_indexes] & parameters.has_fallback_centers
     return indexes, _run_rounds(plan, sample, np.where(is_ignored, 0, distances.min(axis=0)), len(indexes))
 

@@ -4,7 +4,8 @@ A withheld center may be a row, and the mean of many perturbations of it would b
 center replaces it before any other step.
 
 A center is empty if it had no row in the source's final update, and is the nearest center of no sampled row. A fixed
-number of k-means++ rounds continues from all copied centers, and the i-th empty center takes the row of round i.
+number of k-means++ rounds continues from all copied centers. Each cluster that the job adds takes the row of one round,
+and the i-th empty center that of the i-th further round.
 They ignore the rows of withheld clusters. A fallback center is offset from such a row, so the rounds would choose the
 row again in each job, with ever smaller offsets (leak).
 
@@ -32,7 +33,8 @@ from coded_kmeans.lloyd.seeding.rounds import (
     get_sample_format,
     select_eligible,
 )
-from coded_kmeans.lloyd.seeding.sample import drop_low_bits, encode_slot_indicators
+from coded_kmeans.lloyd.seeding.sample import drop_low_bits
+from coded_kmeans.lloyd.slot_packing import encode_slot_indicators
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_constant, generate_constants
 from coded_kmeans.mpc.runtime.program import Sharing, concatenate
@@ -182,10 +184,15 @@ def reseed_centers(
 ) -> tuple[Sharing, Sharing, SeedingState]:
     """Return the degree-D centers[center, feature], their flags[center, :], and the state that has them as seed points.
 
-    `state` must have all steps. A new center is a row, so each of its flags is set (leak).
+    `state` must have all steps, and the other arguments only the copied centers. A new center is a row, so each of its
+    flags is set (leak).
     """
-    program, (cluster_count, flag_count) = centers.program, flags.shape
-    selection, program.stage = _select_first(is_empty, len(plan.reseeding_rounds)), "replace"
+    program, cluster_count, flag_count = centers.program, plan.parameters.cluster_count, flags.shape[1]
+    if plan.added_count:  # Their rounds come first, so `state.points` starts with the seed points of all clusters.
+        centers = concatenate([centers, state.points[len(centers) : cluster_count] * (1 << plan.dropped_bits)])
+        flags = concatenate([flags, encode_constant(program, PRIME_FIELD, 1, plan.added_count, flag_count)])
+        is_empty = concatenate([is_empty, encode_constant(program, PRIME_FIELD, 0, plan.added_count)])
+    selection, program.stage = _select_first(is_empty, len(state.points) - cluster_count), "replace"
     rows, is_replaced = selection @ state.points[cluster_count:], selection.sum(axis=1)[:, None]
     replacements = concatenate([rows, rows * (1 << plan.dropped_bits), *[is_replaced] * flag_count], axis=1)
     copies = concatenate([state.points[:cluster_count], centers, flags], axis=1)

@@ -8,19 +8,14 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.seeding.comparison import decompose_values
 from coded_kmeans.lloyd.seeding.plan import (
     SeedingPlan,
 )
+from coded_kmeans.lloyd.slot_packing import encode_slot_indicators
 from coded_kmeans.lloyd.update import recompose_bits
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
-from coded_kmeans.mpc.primitives.sources import encode_public
-from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, pad_rows, rearrange
-
-
-def encode_slot_indicators(program: Program) -> Sharing:
-    return encode_public(program, PRIME_FIELD, np.eye(program.group.slot_count, dtype=np.uint64))
+from coded_kmeans.mpc.runtime.program import Sharing, concatenate, pad_rows, rearrange
 
 
 def extract_rows(rows: Sharing, indexes: Sequence[int]) -> Sharing:

@@ -97,6 +97,7 @@ def _randomize_unless_zero(arrays: Sequence[Sharing]) -> Sharing:
     if combinations.degree > combinations.program.group.degree:
         combinations = reshare(combinations)
     factors = sample_polynomials(combinations.program, combinations.field, len(combinations), len(combinations))
+    factors.program.check_factor(factors)
     return reshare_slot_sum((factors * combinations).sum(axis=1))
 
 

@@ -40,8 +40,13 @@ def _copy_sharing(values: Sharing) -> Sharing:
 class RecomputingProgram(Program):
     """The program of a task that reads a job's stored objects, in a group with E = 0."""
 
-    def __init__(self, group: GroupParameters) -> None:
+    def __init__(self, group: GroupParameters, verifies_factors: bool = False) -> None:
+        """With `verifies_factors`, no wrong answer of a king and no wrong dealt share becomes a factor (leak).
+
+        That adds a hop to the two of each lockstep reshare, so it suits tasks with few (journal/outcomes.md).
+        """
         super().__init__(group, verifies_products=True)
+        self._verifies_factors = verifies_factors
         self.is_recomputing = False
         """Whether the objects that are read next belong to the second computation."""
 
@@ -53,6 +58,10 @@ class RecomputingProgram(Program):
             verify_shares([values], answer_count=self.group.quorum)
         self.stage = stage
         return values
+
+    def check_factor(self, values: Sharing) -> None:
+        if self._verifies_factors:
+            verify_shares([values])
 
 
 def create_copies(values: Sharing) -> list[Sharing]:

@@ -72,7 +72,9 @@ def reshare(values: Sharing, slot_map: SlotMap = keep_slots, pool_type: type[Pad
     """Return a fresh degree-D sharing of `slot_map` of the slots of `values`, in the same shape."""
 
     def reduce_degree(sent: Sharing) -> Sharing:
-        return _DegreeReduction(sent, slot_map, pool_type, is_transfer=False).output
+        output = _DegreeReduction(sent, slot_map, pool_type, is_transfer=False).output
+        output.program.check_factor(output)
+        return output
 
     if not values.program.verifies_products:
         return reduce_degree(values)

@@ -177,6 +177,9 @@ class Program:
         """Return the sharing that stands for the stored `values` in the computation."""
         return values
 
+    def check_factor(self, values: Sharing) -> None:
+        """Add any check of the reshared or sampled `values`, which may become factors, that no syndrome has made."""
+
     def read_objects(self, names: Sequence[str], field: Field, shape: Shape, is_required: bool = True) -> Sharing:
         """Return the stored degree-D objects `names`, joined along the last axis of `shape`.
 

@@ -1,0 +1,59 @@
+"""Circuits on values that are the same in all slots, such as totals.
+
+Spreading the values over the slots makes a circuit small enough for one slice: its steps then cost a worker one frame
+each, instead of one per worker (journal/update-slice.md).
+"""
+
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from coded_kmeans.coding.group import LANE_COUNT
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.masks.direct import convert_in_slices
+from coded_kmeans.mpc.masks.slicing import plan_slices
+from coded_kmeans.mpc.primitives.recomputation import join_copies
+from coded_kmeans.mpc.primitives.sources import encode_public
+from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, pad_rows
+from coded_kmeans.mpc.slices.primitives import reshare_bits
+from coded_kmeans.mpc.slices.program import SliceProgram
+from coded_kmeans.mpc.slices.runner import run_slices
+
+
+def encode_slot_indicators(program: Program) -> Sharing:
+    """Return one public polynomial per slot, which is 1 in that slot and 0 in the others."""
+    return encode_public(program, PRIME_FIELD, np.eye(program.group.slot_count, dtype=np.uint64))
+
+
+def pack_slots(words: Sequence[Sharing], indicators: Sharing) -> Sharing:
+    """Return packed[word, unit * lane] of equally large `words`, with L consecutive values in each polynomial."""
+    padded = concatenate([pad_rows(word, LANE_COUNT * len(indicators)) for word in words])
+    return (padded.reshape(-1, len(indicators)) @ indicators[:, None]).reshape(len(words), -1)
+
+
+def select_slots(packed: Sharing, indicators: Sharing, copy_count: int, value_count: int) -> Sharing:
+    """Return values[word, copy, value] of packed[word, copy * column], for `reshare_slot_sum`.
+
+    The other slots of each value are multiplied by zero (leak).
+    """
+    return (packed[..., None] * indicators).reshape(len(packed), copy_count, -1)[..., :value_count]
+
+
+def evaluate_in_slices(
+    compute_bits: Callable[[Sharing], Sharing], bit_count: int, copies: Sequence[Sharing], stage: str
+) -> Sharing:
+    """Return the F_p outputs[wire, copy * column] of `compute_bits` for each of copies[word, column].
+
+    `compute_bits` takes a slice's bits[word, bit, unit], with `bit_count` bits per word, and returns bits[wire, unit].
+    """
+    batch, word_count, unit_count = copies[0].program, len(copies[0]), copies[0].shape[1] // LANE_COUNT
+    slicing = plan_slices(batch.group, bit_count, unit_count, word_count)
+    program = SliceProgram(batch, len(copies) * slicing.slice_count, len(copies))
+    bits = convert_in_slices(
+        program, join_copies(copies, slicing.slice_count * slicing.item_count * LANE_COUNT), slicing
+    )
+    program.stage = stage
+    (outputs,) = run_slices(program, [reshare_bits(compute_bits(bits.swap_axes(0, 1)))])
+    outputs = outputs.swap_axes(0, 1).reshape(outputs.shape[1], len(copies), -1)[..., :unit_count]
+    return convert_to_prime(outputs.reshape(len(outputs), -1))
