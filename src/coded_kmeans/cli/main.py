@@ -3,7 +3,9 @@
 Command modules import their dependencies inside the commands, so each command loads only what it uses.
 """
 
+import atexit
 import contextlib
+import gc
 import io
 import os
 import sys
@@ -79,6 +81,7 @@ def declare_global_options(
 
 def main() -> NoReturn:
     _open_closed_streams()
+    atexit.register(gc.freeze)  # The interpreter's final collections would take 0.1 s.
     # An encoding error would fail a command after its change. UTF-8 with surrogateescape encodes every file name.
     if isinstance(sys.stdout, io.TextIOWrapper) and (sys.stdout.errors == "strict" or sys.stdout.encoding != "utf-8"):
         sys.stdout.reconfigure(errors="backslashreplace")

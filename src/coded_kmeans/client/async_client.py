@@ -197,14 +197,17 @@ class AsyncClient:
                 revisions.append(await self._coordinators.call(GetRevision(), Revision, fail_fast=False))
 
         async def store_encoding(index: int, members: Sequence[int]) -> None:
-            stored[index] = await writer.store_encoding(requests.INITIAL_CENTERS_KEY, members, encode)
+            stored[index] = await writer.store_encoding(
+                requests.INITIAL_CENTERS_KEY, members, encode, is_confirmed=True
+            )
 
-        async with self._session.watch_revocations(), TaskScope() as scope:
+        async with TaskScope() as scope, contextlib.AsyncExitStack() as stack:
+            self._session.open_connections(scope, itertools.chain(*self._session.cluster.shape.groups))
+            await stack.enter_async_context(self._session.watch_revocations())
             encode = functools.partial(encode_centers, centers, self._session.group)
             writer = ShareWriter(self._session, scope, job_id, "centers", number := self._session.cluster.shape_number)
-            writer.open_connections(itertools.chain(*self._session.reported_groups))
-            groups = (await self._session.confirm_cluster()).groups
             scope.start_task(read_revision())
+            groups = (await self._session.confirm_cluster(is_brief=True)).groups
             for index, members in enumerate(groups):
                 scope.start_task(store_encoding(index, members))
             await scope.wait_until(lambda: len(stored) == len(groups))

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from pathlib import Path
 from typing import TypeAlias
 
@@ -110,6 +110,16 @@ class Session:
             )
         return self._workers[worker_index]
 
+    def open_connections(self, scope: TaskScope, worker_indexes: Iterable[int]) -> None:
+        """Start the handshakes, so that they overlap the requests that precede a share. A write reports any error."""
+
+        async def connect_worker(worker_index: int) -> None:
+            with contextlib.suppress(CodedKMeansError):
+                await self.get_worker(worker_index).connect()
+
+        for index in worker_indexes:
+            scope.start_task(connect_worker(index))
+
     async def get_cluster_status(self, *, fail_fast: bool = True, is_brief: bool = False) -> ClusterStatus:
         """Apply the revocations in the status. Ask again after a new one, which may be that of the coordinator.
 
@@ -141,6 +151,10 @@ class Session:
     async def confirm_workers(self, worker_indexes: Sequence[int], shape_number: int) -> list[Peer]:
         """Return the recipients of one encoding under that shape. Those revoked before this call refuse to connect."""
         await self.confirm_cluster(fail_fast=False, is_brief=True)
+        return self.get_recipients(worker_indexes, shape_number)
+
+    def get_recipients(self, worker_indexes: Sequence[int], shape_number: int) -> list[Peer]:
+        """As `confirm_workers`, for a caller that has just awaited `confirm_cluster`."""
         if shape_number != self.cluster.shape_number:  # Its T may be below an operator's members in a group (leak).
             raise ShapeReplacedError(
                 f"the shares are for shape {shape_number}, which shape {self.cluster.shape_number} replaced"

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
@@ -14,7 +14,6 @@ from coded_kmeans.client.connections.peers import WorkerCall, check_quorum
 from coded_kmeans.client.connections.session import Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.coding.linear_checksum import create_trailer
-from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
@@ -56,37 +55,34 @@ class ShareWriter:
         self._receipt_count = 0
         self._dialed_workers: set[int] = set()
 
-    def open_connections(self, worker_indexes: Iterable[int]) -> None:
-        """Start the handshakes, so that they overlap the requests that precede a share. A write reports any error."""
-
-        async def connect_worker(worker_index: int) -> None:
-            with contextlib.suppress(CodedKMeansError):
-                await self._session.get_worker(worker_index).connect()
-
-        for index in worker_indexes:
-            if index not in self._dialed_workers:
-                self._dialed_workers.add(index)
-                self._scope.start_task(connect_worker(index))
-
     async def store_encoding(
         self,
         key: str,
         worker_indexes: Sequence[int],
         encode: Callable[[], Array],
         commit: Callable[[Array], tuple[str, Array]] = create_empty_commitments,
+        *,
+        is_confirmed: bool = False,
     ) -> StoredEncoding:
         """Run `encode` on a thread, and return when Q of `worker_indexes` hold their row of its result.
 
         `commit` returns the encoding id and each worker's commitment for that result.
+        `is_confirmed` means that `worker_indexes` are from a `confirm_cluster` that has just returned.
         """
 
         def encode_and_commit() -> tuple[Array, str, Array]:
             shares = encode()
             return shares, *commit(shares)
 
-        self.open_connections(worker_indexes)
+        self._session.open_connections(
+            self._scope, [each for each in worker_indexes if each not in self._dialed_workers]
+        )
+        self._dialed_workers.update(worker_indexes)
         shares, encoding_id, commitments = await asyncio.to_thread(encode_and_commit)
-        workers = await self._session.confirm_workers(worker_indexes, self._shape_number)
+        if is_confirmed:
+            workers = self._session.get_recipients(worker_indexes, self._shape_number)
+        else:
+            workers = await self._session.confirm_workers(worker_indexes, self._shape_number)
         calls = [WorkerCall(worker, share.data.cast("B")) for worker, share in zip(workers, shares, strict=True)]
         has_trailers = self._kind == "centers" and self._session.group.has_linear_checksums
         for call, share, commitment in zip(calls, shares, commitments, strict=True):

@@ -105,6 +105,17 @@ class Recovery:
             ranks = (link.heartbeat.highest_rank for link in registry.links.values())
             await self._pursue_goal(machine.Maintain(max(ranks, default=(0, 0))))
 
+    async def fence_complete_cluster(self) -> None:
+        """Spare the session's first change its fence. While every worker is up, a fence makes none unverified."""
+        context, state, placement = self._context, self._get_state(), self._context.view.placement
+        if context.view.is_reconciled and state.agreement == Agreement.QUORUM and state.fencing < Fencing.CONFIRMED:
+            workers = sorted({index for _, index in placement.former_members}.union(*placement.groups))
+            available = context.registry.get_responsive_mask(workers) & self._collect_reports()
+            if all(
+                available >> each & 1 and not context.registry.links[each].heartbeat.write_error for each in workers
+            ):
+                await self._confirm_fence()
+
     @property
     def is_in_progress(self) -> bool:
         """Whether requests are unavailable now, but will become available without further workers or a restore."""
