@@ -13,10 +13,24 @@ from pathlib import Path
 
 import numpy as np
 
-from tests.sites.cluster import DEFAULT_PROGRAM, HOLDERS, start_site_cluster
+from tests.sites.cluster import CLIENT_SITE_INDEX, DEFAULT_PROGRAM, HOLDERS, start_site_cluster
 from tests.sites.network import SiteSpec, find_missing_requirement, format_public_address
 
 CONTROL_SITE_COUNT = 3
+STARTS = {
+    "unnamed": 'initial_centers = "centers.npy"',
+    "named": 'initial_centers = "centers.npy"\nname = "nightly"',
+    "k-means++": "",
+    "warm": 'initial_centers_from_job = "nightly"',
+}
+"""The lines of each kind of job. A warm job needs `--run`, and a named job before it."""
+START_SECONDS_SCRIPT = """
+from coded_kmeans import Client
+with Client("cluster/profiles/admin.toml") as client:
+    tasks = client.list_tasks("latest")
+    finish_times = [task.finished_at for task in tasks if task.kind in ("seed", "reseed", "start")]
+    print(max(finish_times) - client.get_status("latest").sealed_at if finish_times else 0)
+"""
 
 
 def parse_arguments():
@@ -29,7 +43,7 @@ def parse_arguments():
     parser.add_argument("--rows", type=int, default=5000, help="of each of the two holders")
     parser.add_argument("--features", type=int, default=32)
     parser.add_argument("--clusters", type=int, default=64)
-    parser.add_argument("--job", dest="jobs", choices=["unnamed", "named", "k-means++"], action="append")
+    parser.add_argument("--job", dest="jobs", choices=STARTS, action="append")
     parser.add_argument("--run", action="store_true", help="also seal each job, wait for it and download")
     return parser.parse_args()
 
@@ -46,9 +60,7 @@ def measure_job(cluster, kind, arguments):
     np.save(directory / "centers.npy", centers)
     (directory / "job.toml").write_text(
         f"cluster_count = {arguments.clusters}\nfeature_count = {arguments.features}\n"
-        "iteration_count = 1\nlower_bounds = -8.0\nupper_bounds = 8.0\n"
-        + ("" if kind == "k-means++" else 'initial_centers = "centers.npy"\n')
-        + ('name = "nightly"\n' if kind == "named" else "")
+        "iteration_count = 1\nlower_bounds = -8.0\nupper_bounds = 8.0\n" + STARTS[kind]
     )
     time_command("create", "admin", "job", "create", "job.toml")
     time_command("status", "admin", "job", "status", "latest")
@@ -62,7 +74,8 @@ def measure_job(cluster, kind, arguments):
     time_command("seal", "admin", "job", "seal", "latest")
     time_command("run", "admin", "job", "status", "latest", "--watch")
     time_command("download", HOLDERS[0], "download", "latest", "--output", tempfile.mkdtemp(dir=directory))
-    return durations
+    command = arguments.program.absolute().with_name("python"), "-c", START_SECONDS_SCRIPT
+    return durations | {"start": round(float(cluster.network.run_command(CLIENT_SITE_INDEX, 1, *command).stdout), 1)}
 
 
 def run_benchmark(arguments, directory):

@@ -151,7 +151,8 @@ def prepare_creation(cluster):
 
     async def withhold_creation(pool, request, *arguments, **options):
         if isinstance(request, CreateJob):
-            return requests.append(request)
+            requests.append(request)
+            return mock.Mock(job_id=request.job_id)
         return await call(pool, request, *arguments, **options)
 
     with mock.patch.object(CoordinatorPool, "call", withhold_creation):

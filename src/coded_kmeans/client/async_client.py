@@ -201,9 +201,8 @@ class AsyncClient:
                 requests.INITIAL_CENTERS_KEY, members, encode, is_confirmed=True
             )
 
-        async with TaskScope() as scope, contextlib.AsyncExitStack() as stack:
-            self._session.open_connections(scope, itertools.chain(*self._session.cluster.shape.groups))
-            await stack.enter_async_context(self._session.watch_revocations())
+        async with self._session.watch_revocations(), TaskScope() as scope:
+            self._session.open_connections(scope, itertools.chain(*self._session.reported_groups))
             encode = functools.partial(encode_centers, centers, self._session.group)
             writer = ShareWriter(self._session, scope, job_id, "centers", number := self._session.cluster.shape_number)
             scope.start_task(read_revision())

@@ -84,7 +84,6 @@ class Coordinator:
                 tasks.create_task(repeat_forever(view.refresh, context.catalog.written, POLL_SECONDS))
                 tasks.create_task(repeat_forever(leases.update_leases, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._recovery.advance_recovery, ChangeSignal(), POLL_SECONDS))
-                tasks.create_task(repeat_forever(self._recovery.fence_complete_cluster, ChangeSignal(), PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(synchronizer.synchronize_workers, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(synchronizer.send_peers, context.registry.link_added, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(maintenance.maintain_jobs, view.changed, PERIOD_SECONDS))

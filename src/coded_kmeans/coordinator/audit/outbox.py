@@ -5,6 +5,7 @@ copies as its change, without a message or a count of its own.
 """
 
 import asyncio
+import functools
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
@@ -56,6 +57,12 @@ class _PendingEntry(NamedTuple):
     object_name: str
 
 
+@functools.lru_cache(1)
+def _build_replica_mask(groups: tuple[tuple[int, ...], ...], spare_workers: tuple[int, ...]) -> int:
+    """Each record that is sent to a worker needs it, which would be quadratic in the worker count."""
+    return build_mask(sum(groups, spare_workers))
+
+
 class Outbox:
     def __init__(self, context: Context, copies: WorkerCopies, publisher: RecordPublisher) -> None:
         self._context, self._copies, self._publisher = context, copies, publisher
@@ -93,7 +100,7 @@ class Outbox:
     def _get_replicas(self) -> int:
         """Return the bitmap of the members and the spares. A replaced worker receives entries only with a placement."""
         placement = self._context.view.placement
-        return build_mask(sum(placement.groups, placement.spare_workers))
+        return _build_replica_mask(placement.groups, placement.spare_workers)
 
     def list_attachments(self, link: WorkerLink, record_name: str) -> EncodedEntries:
         """Return by object name the entries that the worker must store before the view's record `record_name`."""

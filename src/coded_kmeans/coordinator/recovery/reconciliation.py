@@ -104,8 +104,9 @@ class Recovery:
             self._next_scan_time = self._loop.time() + SCAN_SECONDS
             ranks = (link.heartbeat.highest_rank for link in registry.links.values())
             await self._pursue_goal(machine.Maintain(max(ranks, default=(0, 0))))
+            await self._fence_complete_cluster()
 
-    async def fence_complete_cluster(self) -> None:
+    async def _fence_complete_cluster(self) -> None:
         """Spare the session's first change its fence. While every worker is up, a fence makes none unverified."""
         context, state, placement = self._context, self._get_state(), self._context.view.placement
         if context.view.is_reconciled and state.agreement == Agreement.QUORUM and state.fencing < Fencing.CONFIRMED:

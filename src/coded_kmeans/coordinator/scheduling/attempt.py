@@ -36,6 +36,8 @@ from coded_kmeans.planning.sizing import predict_task_cost, reserves_memory
 TICK_SECONDS = 0.05
 MAXIMUM_EAGER_LEADER_COUNT = 16
 """With more leaders, a tick for every report would saturate the coordinator."""
+MAXIMUM_EAGER_GROUP_SIZE, COALESCING_SECONDS = 64, 0.02
+"""The concurrent sliced attempts of a larger group collect their reports for this long before each tick."""
 BLOCKED_SECONDS = 1.25
 """Without progress for this long, an attempt is not using the links."""
 MISSED_HEARTBEAT_SECONDS = 1.2 * HEARTBEAT_SECONDS
@@ -245,6 +247,8 @@ class Attempt:
                 await asyncio.sleep(2 * TICK_SECONDS)
             else:
                 await self._changed.wait(TICK_SECONDS)
+                if self._group.size > MAXIMUM_EAGER_GROUP_SIZE and isinstance(self.plan.task, SlicedTask):
+                    await asyncio.sleep(COALESCING_SECONDS)
 
     async def wait_for_stragglers(self) -> None:
         """Give the slower members time to finish, which is cheaper than repairing their outputs."""
