@@ -278,8 +278,12 @@ def copy_public_file(path: Path, directory: Path) -> None:
             file.write(path.read_bytes())
 
 
-def write_config(path: Path, config: Config) -> None:
+def encode_config(config: Config) -> bytes:
     fields = msgspec.to_builtins(config, enc_hook=Path.as_posix)
     fields = {name: value for name, value in fields.items() if value or name not in RECONFIGURATION_FIELDS}
+    return msgspec.toml.encode({name: value for name, value in fields.items() if value is not None})
+
+
+def write_config(path: Path, config: Config) -> None:
     with open_atomic_file(path) as file:
-        file.write(msgspec.toml.encode({name: value for name, value in fields.items() if value is not None}))
+        file.write(encode_config(config))

@@ -2,7 +2,7 @@
 
 import fcntl
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -13,8 +13,8 @@ from coded_kmeans.cluster.directory import create_host_endpoint
 from coded_kmeans.cluster.directory_writer import (
     Endpoint,
     copy_public_file,
+    encode_config,
     update_config,
-    write_config,
     write_coordinator,
     write_worker,
 )
@@ -23,7 +23,7 @@ from coded_kmeans.cluster.reconfiguration.etcd_members import order_members, wri
 from coded_kmeans.cluster.reconfiguration.roster import Roster
 from coded_kmeans.errors import InvalidInputError, RefusedError
 from coded_kmeans.service.configuration_file import mark_retired
-from coded_kmeans.storage.files import sync_directory
+from coded_kmeans.storage.files import open_atomic_file, sync_directory
 
 
 class ClusterFiles:
@@ -98,7 +98,8 @@ class ClusterFiles:
 
     def commit_configuration(self, cluster: ClusterConfig) -> None:
         """The administrator's cluster file is written first. A repetition of the command continues from it."""
-        _update_cluster_file(self.profile.cluster, cluster)
+        _update_cluster_files([self.profile.cluster], cluster)
+        sync_directory(self.profile.cluster.parent)
 
     def update_processes(self, roster: Roster) -> list[Path]:
         """Write the directories of the processes of `roster`. Return the bundles that their hosts must receive."""
@@ -120,8 +121,7 @@ class ClusterFiles:
                     bundles.add(endpoint.root)
             for index in directories.keys() & retired:
                 mark_retired(directories[index])
-        for path in self.directory.glob("hosts/*/cluster.toml"):
-            _update_cluster_file(path, cluster)
+        _update_cluster_files(self.directory.glob("hosts/*/cluster.toml"), cluster)
         return [] if self.is_local else sorted(bundles)
 
     def _list_endpoints(self, roster: Roster, kind: str) -> dict[int, Endpoint]:
@@ -153,10 +153,16 @@ class ClusterFiles:
         write_coordinator(self.directory, endpoint, index, issuer, etcd_issuer, cluster, *settings)
 
 
-def _update_cluster_file(path: Path, cluster: ClusterConfig) -> None:
-    if (updated := copy_signed_fields(cluster, present := parse_config(path, ClusterConfig))) != present:
-        write_config(path, updated)
-        sync_directory(path.parent)
+def _update_cluster_files(paths: Iterable[Path], cluster: ClusterConfig) -> None:
+    """Each file keeps its own memory and mask settings. Equal files are parsed once, since each lists all hosts."""
+    updates: dict[bytes, bytes] = {}
+    for path in paths:
+        if (content := path.read_bytes()) not in updates:
+            updated = copy_signed_fields(cluster, present := parse_config(path, ClusterConfig))
+            updates[content] = content if updated == present else encode_config(updated)
+        if updates[content] != content:
+            with open_atomic_file(path) as file:
+                file.write(updates[content])
 
 
 def _update_listen_addresses(process_directory: Path, endpoint: Endpoint) -> bool:
