@@ -62,6 +62,25 @@ Workers do not verify them, because the CA's key could issue a holder's certific
 
 An online change of the membership would have been a second protocol beside [the recovery of members](etcd-recovery.md). The command only rewrites the bundles. The operators start an empty store, which is an already tested loss.
 
+## Results
+
+The whole command on a local cluster without jobs, with the start of its interpreter and of the new worker. Three runs on 4 cores of a machine with a load average of about 100, in seconds:
+
+| Workers | `--dry-run` | Add a spare | New group size |
+|---|---|---|---|
+| 6 to 9, T = S = 1 | 1.1, 1.0, 1.0 | 1.8, 1.7, 1.6 | 2.5, 2.3, 2.4 |
+| 48 to 51, T = S = 15 | 1.2, 1.0, 1.2 | 2.5, 1.9, 2.0 | 2.3, 2.0, 2.4 |
+
+A signed configuration has 17 kB for 330 hosts and 56 kB for 1,100. Planning either takes at most 0.05 s.
+
+`tests/faults/test_reconfiguration.py` runs five nights with four changes. In one run, with engines and with faults also during the jobs, the checker passed after 60 kills and 60 pauses of workers,
+35 and 35 of coordinators, and a kill of the command after each of its 12 signatures. The test now omits the engines and those faults, which halves its time.
+37 further seeds of `tests/simulation/test_reconfiguration.py` passed, each with 24 faults that include losses of the store. Without the wait for the new groups' copies, its directed test loses audit entries.
+
+Not tested: more than 51 running workers, a link with latency, and a change of etcd members with `--no-keys` on processes.
+
 ## Wrong guesses
 
+- Updating the bundles looked negligible, but each has a cluster file that lists every host. For 1,100 hosts one step took 44 s, and 6 s once equal files were parsed once. For 330 it went from 4.0 to 2.1 s (single runs).
+- The store's copy had its number beside the signed bytes. A damaged number would have stopped every coordinator for good, which rereading found. The number now comes from the signed bytes.
 - Retiring a host took a further configuration, because its entry in `sites` stayed until the next comparison with the inventory. The test that bounds the steps found it.

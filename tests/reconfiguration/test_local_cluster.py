@@ -71,17 +71,18 @@ def test_spare_joins_during_a_job_and_replaces_a_member(tmp_path, monkeypatch):
         job_id, files = cluster.create_job(), read_files(cluster.directory, "*.toml")
         assert "worker 4  joins at" in cluster.reconfigure("--workers", 5, "--dry-run")
         assert read_files(cluster.directory, "*.toml") == files
-        assert cluster.reconfigure("--workers", 5).endswith("Configuration 1 is in effect\n")
+        assert cluster.reconfigure("--workers", 5, "--coordinators", 2).endswith("Configuration 1 is in effect\n")
         assert cluster.admin.replace_worker(0).groups == ((4, 1, 2, 3),)
         wait_until(lambda: list(cluster.directory.glob(f"workers/4/data/{job_id}/rows-*")))
         psutil.Process(cluster.launcher.get_processes()["workers"][1].pid).suspend()  # Each quorum needs worker 4.
         cluster.finish_job(job_id)
         assert list_engines() == engines
         psutil.Process(cluster.launcher.get_processes()["workers"][1].pid).resume()
-        assert "worker 0  retires" in cluster.reconfigure("--workers", 4)
+        assert "coordinator 1  retires" in cluster.reconfigure("--workers", 4, "--coordinators", 1)
+        assert [each.index for each in cluster.launcher.get_processes()["coordinators"]] == [0]
         assert "no difference" in cluster.reconfigure("--workers", 4)
         status = cluster.admin.get_cluster_status()
-        assert (status.configuration_number, len(status.revocation_ids)) == (2, 1)
+        assert (status.configuration_number, len(status.revocation_ids)) == (2, 2)
         cluster.launcher.stop()
         shutil.rmtree(cluster.directory / "metadata/sqlite")
         cluster.start()

@@ -200,3 +200,20 @@ def test_added_spare_leaves_the_stored_masks_and_a_damaged_copy_in_the_store_is_
         entries[CONFIGURATION_KEY] = entries[CONFIGURATION_KEY]._replace(value=expected[:-5])
         cluster.finish_job(job_id, "a")
         assert entries[CONFIGURATION_KEY].value == expected
+
+
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_target_is_dropped_after_a_replacement_or_for_the_present_values(is_abandoned):
+    with start_reconfigurable_cluster(0, spare_count=4) as cluster:
+        (history := History(cluster, Random(0))).run_job()
+        command = cluster.start_command(fault_threshold=2, group_size=9)
+        cluster.run_until(lambda: cluster.count_copies("/transfer-"))
+        command.kill()
+        assert cluster.signed.target_shape
+        cluster.call("admin", "replace_worker", 0)
+        options = {} if is_abandoned else {"fault_threshold": 2, "group_size": 9}
+        complete_change(cluster, cluster.start_command(**options))
+        status = cluster.call("admin", "get_cluster_status")
+        assert (status.fault_threshold, status.worker_indexes) == (1 if is_abandoned else 2, set(range(1, 10)))
+        history.check_jobs()
+        history.run_job()

@@ -274,8 +274,13 @@ def update_config(path: Path, **changes: str | list[str]) -> bool:
 def copy_public_file(path: Path, directory: Path) -> None:
     """Copy `path` into `directory`, unless it is already there."""
     if not (directory / path.name).exists():
-        with open_atomic_file(directory / path.name) as file:
-            file.write(path.read_bytes())
+        _write_whole_file(directory / path.name, path.read_bytes())
+
+
+def _write_whole_file(path: Path, content: bytes) -> None:
+    """A killed process leaves no partial file. Unlike `open_atomic_file`, it does not wait for the disk."""
+    (temporary_path := path.with_name(f".{path.name}.tmp")).write_bytes(content)
+    temporary_path.replace(path)
 
 
 def encode_config(config: Config) -> bytes:
@@ -285,5 +290,4 @@ def encode_config(config: Config) -> bytes:
 
 
 def write_config(path: Path, config: Config) -> None:
-    with open_atomic_file(path) as file:
-        file.write(encode_config(config))
+    _write_whole_file(path, encode_config(config))

@@ -1,7 +1,6 @@
 """The configuration of a running worker or coordinator, which any peer can replace by a later signed one."""
 
 import asyncio
-import contextlib
 import logging
 import threading
 from collections.abc import Callable, Coroutine
@@ -59,13 +58,16 @@ class CurrentConfiguration:
             if condition(cluster) and not scope.expired():
                 scope.reschedule(0)
 
-        with contextlib.suppress(TimeoutError):
+        try:
             async with asyncio.timeout(None) as scope:
                 self.listeners.append(cancel_service)
                 try:
                     await service
                 finally:
                     self.listeners.remove(cancel_service)
+        except TimeoutError:
+            if not scope.expired():
+                raise
 
     def _start_storing(self) -> None:
         def store_until_current() -> None:

@@ -62,8 +62,12 @@ class Reconfiguration:
         self.files.check_change(cluster, roster)
         try:
             status = await self._get_status()
-        except UnavailableError:  # The coordinators may need their new addresses first. Each step checks again.
-            return plan_change(self.request, cluster, cluster.shape.groups, ()), []
+        except (
+            UnavailableError
+        ) as error:  # The coordinators may need their new addresses first. Each step checks again.
+            self.report(f"warning: the difference ignores replacements and consents: {error}")
+            members = tuple(set(cluster.shape.members).difference(cluster.retired_workers))
+            return plan_change(self.request, cluster, (members,), ()), []
         plan = self._plan_change(status)
         return plan, await self._list_missing_consents(plan, status)
 
