@@ -7,6 +7,7 @@ from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.conversion.pivot_agreement import NO_OWNER, PivotAgreement, PivotAssignment, PivotReport, Roles
 from coded_kmeans.mpc.runtime.arbiter import CONNECTED_QUORUM_TIMEOUT_SECONDS, Arbiter, ReceiptTable
+from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
 from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealReport, build_mask, encode_mask
 from coded_kmeans.mpc.slices.agreement import RESULT_TIMEOUT_SECONDS
 from tests.corruption import attempts
@@ -91,6 +92,22 @@ def test_replacement_of_an_owner_gets_as_much_time_as_the_first_owners_took():
     report_deals()
     report_deals(agreement.decide(0, everybody).owners[0])
     assert [now for now in range(5, 20) if agreement.decide(now, everybody)] == [10, 16]
+
+
+@pytest.mark.parametrize(("paused_count", "is_replaced"), [(1, True), (2, True), (3, False)])
+def test_owner_that_misses_a_heartbeat_is_replaced_at_once_if_a_quorum_is_timely(paused_count, is_replaced):
+    group, roles, load = GroupParameters(9, 2, 2), Roles(1, 3, 2), LeaderLoad()
+    agreement, everybody = PivotAgreement(group, PIVOT_STEP, roles, range(7), load), build_mask(range(group.size))
+    for position in range(group.size):
+        agreement.record_report(position, PivotReport(PIVOT_STEP, roles, ()))
+    load.timely = everybody ^ 1 << 2
+    assert agreement.decide(0, everybody).owners == (3, 4, 5)
+    load.timely = everybody ^ build_mask(range(3, 3 + paused_count))
+    if is_replaced:
+        owners = agreement.decide(1, everybody).owners
+        assert owners[paused_count:] == (NO_OWNER,) * (3 - paused_count)
+        assert len({2, 6, 7, 8}.intersection(owners)) == paused_count
+    assert agreement.decide(1, everybody) is None
 
 
 def list_reachable_workers(position):

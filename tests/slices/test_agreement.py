@@ -403,3 +403,47 @@ def test_runs_of_all_lanes_spread_evenly_over_the_sites(slice_counts):
 def test_site_with_a_small_uplink_leads_nothing_while_others_can():
     (pool := LeaderPool()).set_sites([LeaderSite((0, 1), 0.1), LeaderSite(range(2, 9))])
     assert sorted(list_leaders(pool, 7)) == list(range(2, 9))
+
+
+def create_lane_batches(group, slice_count, lane_count, step_count):
+    pool = LeaderPool()
+    batches = [Batch(group, slice_count, pool, step_count=step_count) for _ in range(lane_count)]
+    for lane, batch in enumerate(batches, 1):
+        batch.load.lane = lane
+    return batches
+
+
+def test_runs_of_all_lanes_spread_evenly_over_the_workers():
+    advance_batches(batches := create_lane_batches(GROUPS[4], 11, 7, 100), 0, 1)
+    counts = Counter(run_id % 14 for batch in batches for run_id in batch.steps)
+    assert len(counts) == 14 and set(counts.values()) == {5, 6}
+
+
+@pytest.mark.parametrize(("lane_count", "is_repeated"), [(1, False), (4, True)])
+def test_grace_period_in_an_idle_group_is_divided_by_the_runs_of_the_leader(lane_count, is_repeated):
+    """Leader 0 pauses at its last steps. Its runs have taken 20 s, so the undivided grace period is 5 s."""
+    batches = create_lane_batches(GROUPS[4], 11, lane_count, 84)
+    advance_batches(batches, 0, 20.5)
+    advance_batches(batches, 20.5, 24, paused=[0])
+    affected_batches = [batch for batch in batches if 0 in batch.steps]
+    assert affected_batches and all(len(batch.steps) == 11 + is_repeated for batch in affected_batches)
+
+
+def test_leader_that_is_overtaken_after_a_pause_is_not_avoided():
+    batch = start_batch(1, pool := LeaderPool(), step_count=20)
+    advance_batches([batch], 0.5, 4, paused=[0])
+    batch.run_until_selection(4)
+    assert 0 not in batch.selection and not pool.find_slow_leaders(10, agreement.SLOW_SPEED)
+
+
+def test_runs_of_a_leader_that_is_behind_in_all_lanes_are_repeated_once_the_others_have_finished():
+    """Leader 0 advances at 0.6 of the others' rate, so its runs need less than a median run's time to finish."""
+    batches = create_lane_batches(GROUPS[4], 11, 4, 100)
+    for index in range(135):
+        for batch in batches:
+            batch.blocked_runs = {0} if index % 5 < 2 else set()
+            batch.tick(index * TICK_SECONDS)
+        if index == 95:
+            assert all(len(batch.steps) == 11 for batch in batches)
+    affected_batches = [batch for batch in batches if 0 in batch.steps]
+    assert affected_batches and all(len(batch.steps) == 12 for batch in affected_batches)

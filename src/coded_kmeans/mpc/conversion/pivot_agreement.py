@@ -1,7 +1,7 @@
 """The agreement on the owners of one conversion's pivots.
 
-The arbiter gives each pivot to a worker that has reached the conversion. If an owner stays silent, a further round
-gives its pivots to others. The final decision names one deal per pivot that a quorum holds.
+The arbiter gives each pivot to a worker that has reached the conversion. If an owner misses a heartbeat or stays
+silent, a further round gives its pivots to others. The final decision names one deal per pivot that a quorum holds.
 
 An owner learns its coordinate, whether or not its deal is used. So no worker ever gets a second role in one instance
 of the code (leak). If no such worker is left, the conversion waits for an earlier owner, or the attempt is replaced.
@@ -42,7 +42,7 @@ class PivotReport(Report, frozen=True):
     """For each round, the bitmask of the pivot owners whose deal the worker holds."""
 
     def create_agreement(self, group: GroupParameters, dealers: Sequence[int], load: LeaderLoad) -> "PivotAgreement":
-        return PivotAgreement(group, self.step, self.roles, dealers)
+        return PivotAgreement(group, self.step, self.roles, dealers, load)
 
 
 class PivotAssignment(Decision, frozen=True):
@@ -63,8 +63,10 @@ class PivotDecision(Decision, frozen=True):
 class PivotAgreement:
     """The `Agreement` of one conversion. `dealers` are those of the deal, who own the free coordinates."""
 
-    def __init__(self, group: GroupParameters, step: int, roles: Roles, dealers: Sequence[int]) -> None:
-        self._group, self._step, self._row_count = group, step, roles.pivot_count
+    def __init__(
+        self, group: GroupParameters, step: int, roles: Roles, dealers: Sequence[int], load: LeaderLoad | None = None
+    ) -> None:
+        self._group, self._step, self._row_count, self._load = group, step, roles.pivot_count, load or LeaderLoad()
         instances = range(roles.instance_count)
         self._role_holders = [build_mask(roles.get_free_owners(dealers, instance)) for instance in instances]
         self._reported: dict[int, list[int]] = {}  # Ordered by the time of the latest report.
@@ -85,9 +87,7 @@ class PivotAgreement:
         """Return those of `workers` that may own a pivot of `instance` in round `round_index`."""
         return [worker for worker in workers if not self._role_holders[instance] >> worker & 1]
 
-    def _assign_pivots(
-        self, pivots: Iterable[int], workers: list[int], now: float, responsive: int
-    ) -> PivotAssignment | None:
+    def _assign_pivots(self, pivots: Iterable[int], workers: list[int], responsive: int) -> PivotAssignment | None:
         """Spread `pivots` evenly over the eligible ones of `workers`, which are in the order of preference."""
         owners = [NO_OWNER] * len(self._candidates)
         loads: Counter[int] = Counter()
@@ -104,17 +104,28 @@ class PivotAgreement:
         if not loads:
             return None
         self._round_count += 1
-        self._assigned_at, self._reassign_at = now, None
+        self._reassign_at = None
         late = [each for each in range(self._group.size) if each not in self._reported or not responsive >> each & 1]
         late.sort(key=lambda position: responsive >> position & 1)
         return PivotAssignment(self._step, tuple(owners), tuple(late[: self._group.privacy_threshold]))
+
+    def _replace_paused_owners(self, pivots: list[int], workers: list[int], responsive: int) -> PivotAssignment | None:
+        """Give those of `pivots` whose owners have all missed a heartbeat to the `workers` with the fewest pivots."""
+        timely, candidates = self._load.timely, self._candidates
+        if not (pivots := [each for each in pivots if not any(timely >> owner & 1 for _, owner in candidates[each])]):
+            return None
+        pivot_counts = Counter(owner for deals in candidates for _, owner in deals)
+        return self._assign_pivots(pivots, sorted(workers, key=pivot_counts.__getitem__), responsive)
 
     def decide(self, now: float, responsive: int) -> PivotAssignment | PivotDecision | None:
         workers = [worker for worker in self._reported if responsive >> worker & 1]
         if len(workers) < self._group.quorum:
             return None
+        timely_workers = [worker for worker in workers if self._load.timely >> worker & 1]
+        has_timely_quorum = len(timely_workers) >= self._group.quorum
         if not self._round_count:
-            return self._assign_pivots(range(len(self._candidates)), workers, now, responsive)
+            self._assigned_at, owners = now, timely_workers if has_timely_quorum else workers
+            return self._assign_pivots(range(len(self._candidates)), owners, responsive)
         best = [
             max(candidates, key=lambda deal: (self._receipts.count_holders(deal, responsive), deal))
             for candidates in self._candidates
@@ -123,6 +134,9 @@ class PivotAgreement:
         failed = [pivot for pivot, deal in enumerate(best) if deal not in held]
         if not failed:
             return PivotDecision(self._step, tuple(round_index for round_index, _ in best))
+        # Without a timely quorum the cause is usually overload, which a further round would increase.
+        if has_timely_quorum and (assignment := self._replace_paused_owners(failed, timely_workers, responsive)):
+            return assignment
         missing_owners = {best[pivot][1] for pivot in failed}
         if len(missing_owners) > self._group.fault_threshold:
             return None
@@ -132,6 +146,7 @@ class PivotAgreement:
             self._reassign_at = now + self._round_seconds
         if now < self._reassign_at:
             return None
-        return self._assign_pivots(
-            failed, [each for each in workers[::-1] if each not in missing_owners], now, responsive
-        )
+        replacements = [each for each in workers[::-1] if each not in missing_owners]
+        if assignment := self._assign_pivots(failed, replacements, responsive):
+            self._assigned_at = now
+        return assignment

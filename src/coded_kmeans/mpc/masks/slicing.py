@@ -10,9 +10,9 @@ from coded_kmeans.mpc.masks.format import MaskFormat, count_leader_slices
 from coded_kmeans.mpc.slices.agreement import count_epoch_slices, count_planned_epochs
 from coded_kmeans.mpc.slices.pads import count_anchor_sets
 
-MAXIMUM_MASK_UNITS = 4 * 20_224
-"""Four periods of the rotation code. A frame costs as much CPU time as tens of kB, so slices are large
-(journal/slices.md). In a large group, the memory of a batch limits them before this does."""
+MAXIMUM_MASK_UNITS = 8 * 20_224
+"""Eight periods of the rotation code. A frame costs as much CPU time as tens of kB, so slices are large
+(journal/cycles-per-byte.md). In a large group, the memory of a batch limits them before this does."""
 MAXIMUM_STORED_MASKS_PER_SLICE = 2
 """Without the adders, a slice needs two masks for frames of a similar size."""
 UNITS_PER_FRAME_PRICE = 16384

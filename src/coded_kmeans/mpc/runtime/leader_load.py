@@ -59,17 +59,24 @@ class LeaderPool:
                 weights[position] += weight
         return weights
 
-    def compute_site_loads(self) -> defaultdict[int, float]:
-        """Return for each position the runs per member of its site, in all lanes. They share the site's uplink."""
+    def compute_site_loads(self, lane: int) -> defaultdict[int, float]:
+        """Return for each position the runs per member of its site in all lanes, which share the site's uplink.
+
+        Its own runs outside `lane`, which share its link and its cores, are added per lane.
+        """
         weights, loads = self.add_run_weights(), defaultdict[int, float](float)
         for positions, _ in self._sites:
             loads |= dict.fromkeys(positions, sum(weights[each] for each in positions) / len(positions))
+        if (lane_count := len({load.lane for load in self.loads})) > 1:
+            lane_weights = self.add_run_weights(lane)
+            for position, weight in weights.items():
+                loads[position] += (weight - lane_weights[position]) / lane_count
         return loads
 
-    def is_idle(self, leaders: int, weight_limit: float) -> bool:
-        """Return whether the runs of `leaders` weigh less than `weight_limit`, and no slice waits for a leader."""
-        weight = sum(weight for position, weight in self.add_run_weights().items() if leaders >> position & 1)
-        return weight < weight_limit and not any(load.awaited_leaders for load in self.loads)
+    def is_idle(self, leaders: int, busy_limit: float) -> bool:
+        """Return whether fewer than `busy_limit` of `leaders` have a run, and no slice waits for a leader."""
+        busy_count = sum(min(weight, 1) for each, weight in self.add_run_weights().items() if leaders >> each & 1)
+        return busy_count < busy_limit and not any(load.awaited_leaders for load in self.loads)
 
     def get_timeout_factor(self) -> float:
         """Return the factor for the timeouts of runs. On saturated links a healthy step can take many seconds."""

@@ -18,6 +18,8 @@ together, and the links would idle through their successors' prologues (journal/
     would need, of a median     more than BUSY_RUN_FACTOR     more than IDLE_RUN_FACTOR
     run's time
 
+In an idle group a further run has its leader to itself. So there the grace period, and the median time for a run that
+has exceeded it, are divided by the runs that share the earlier leader in all lanes (journal/pass-tails.md).
 The last two rules apply only if the leaders can be the cause: see `_can_judge_timely_leaders`.
 A further run costs a busy group as much as it gains, so there it only keeps a batch from holding its memory for long,
 and of two advancing runs only the one that is ahead continues. On saturated links, all windows and timeouts grow with
@@ -114,6 +116,9 @@ class _Run:
     is_finished: bool = False
     last_pause_time: float = -math.inf
     """When the leader last lacked a heartbeat."""
+    weight: float = 1.0
+    """Its leader's runs in all lanes, this one included. `peak_weight` is their maximum so far."""
+    peak_weight: float = 1.0
     is_slow: bool = False
     """Whether a further run started although this one's leader was timely."""
     is_redundant: bool = False
@@ -122,6 +127,10 @@ class _Run:
     @property
     def grace_seconds(self) -> float:
         return min(GRACE_FRACTION * (self.history[-1][0] - self.history[0][0]), MAXIMUM_GRACE_SECONDS)
+
+    @property
+    def has_paused(self) -> bool:
+        return math.isfinite(self.last_pause_time)
 
     @property
     def last_step_seconds(self) -> float:
@@ -231,7 +240,8 @@ class SliceAgreement:
                     if has_quorum and run.is_active and run.history[0][0] < best.history[-1][0]:
                         run.is_active = False
                         cancelled.append(run.run_id)
-                        if run.history[0][0] < best.history[0][0] and self._load.timely >> run.leader & 1:
+                        is_overtaken = run.history[0][0] < best.history[0][0]
+                        if is_overtaken and not run.has_paused and self._load.timely >> run.leader & 1:
                             self._load.pool.record_slow_leader(run.leader, now)
         return tuple(cancelled)
 
@@ -287,6 +297,11 @@ class SliceAgreement:
                 load.is_advancing |= not is_blocked
                 if now < run.history[-1][0] + self._timeout_factor * STAGGER_TIMEOUT_SECONDS:
                     steps.append(run.reported_step)
+        weights = load.pool.add_run_weights()
+        for run in self._runs.values():
+            if run.is_active:
+                run.weight = max(weights[run.leader], 1.0)
+                run.peak_weight = max(run.peak_weight, run.weight)
         load.is_starting = (
             len(steps) >= self._group.size / 2 and statistics.median(steps) < self.stagger_fraction * self._step_count
         )
@@ -345,7 +360,8 @@ class SliceAgreement:
             self._timeout_factor * each for each in (IDLE_WINDOW_SECONDS, BUSY_WINDOW_SECONDS, STALL_SECONDS)
         )
         if not self._load.timely >> run.leader & 1:
-            timeout_seconds = run.grace_seconds if is_idle else max(2 * run.grace_seconds, long_window_seconds)
+            idle_timeout_seconds = run.grace_seconds / run.peak_weight
+            timeout_seconds = idle_timeout_seconds if is_idle else max(2 * run.grace_seconds, long_window_seconds)
             return now >= run.history[-1][0] + timeout_seconds
         window_seconds = short_window_seconds if is_idle else long_window_seconds
         if not self._judges_timely_leaders or now < run.history[0][0] + window_seconds:
@@ -356,7 +372,8 @@ class SliceAgreement:
             return False  # The rate of a window with a pause says nothing about the time after it.
         windows = short_window_seconds, window_seconds, max(window_seconds, run.grace_seconds)
         rate = max(run.count_steps_since(now - seconds) / seconds for seconds in windows)
-        factor = IDLE_RUN_FACTOR if is_idle else BUSY_RUN_FACTOR
+        weight = run.weight if now > run.history[0][0] + median_seconds else 1.0
+        factor = IDLE_RUN_FACTOR / weight if is_idle else BUSY_RUN_FACTOR
         is_old = now > run.history[0][0] + factor * median_seconds / 2
         return is_old and self._step_count - run.reported_step > rate * factor * median_seconds
 
@@ -436,7 +453,7 @@ class SliceAgreement:
         load, positions = self._load, list(iterate_mask(candidates))
         if not positions:
             return None
-        site_loads = load.pool.compute_site_loads()
+        site_loads = load.pool.compute_site_loads(load.lane)
         least_load = min(site_loads[each] for each in positions)
         leader = min(
             positions,
