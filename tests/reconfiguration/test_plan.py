@@ -144,6 +144,11 @@ def test_each_step_waits_for_its_condition(cluster):
         (added, {"active_job_ids": ("x",)}, "the end of jobs x"),
         (targeted, {"active_job_ids": ("x",)}, "the end of jobs x"),
         (targeted, {"untransferred_job_ids": ("x",)}, "the transfer of the results of jobs x"),
+        (
+            targeted,
+            {"untransferred_job_ids": ("x",), "usable_workers": range(2, 10)},
+            "workers [0, 1] to run with writable disks",
+        ),
         (targeted, {"incomplete_groups": (0,)}, "the new groups [0] to store the records and the audit log"),
         (applied, {"obsolete_object_count": 1}, "the workers to delete the shares of the earlier groups"),
     ):

@@ -3,6 +3,7 @@
 `python -m tests.transfers.simulation FIRST_SEED END_SEED` runs further schedules.
 """
 
+import logging
 import sys
 from contextlib import contextmanager
 from random import Random
@@ -19,7 +20,16 @@ from tests.simulation.slicing import use_batch_block_limit
 
 WORKER_COUNT = 14
 TIMEOUT_SECONDS = 300.0
-FAULT_KINDS = ("pause", "kill", "power loss", "wipe", "kill coordinator", "pause coordinator", "lose store")
+FAULT_KINDS = (
+    "pause",
+    "kill",
+    "power loss",
+    "wipe",
+    "kill coordinator",
+    "pause coordinator",
+    "lose store",
+    "roll back store",
+)
 
 
 class ShapeChanges:
@@ -111,6 +121,7 @@ class RandomFaults:
         self._changes, self._cluster, self._random = changes, changes.cluster, random
         self._shapes = self._cluster.config.shape, self._cluster.config.target_shape
         self._faulty_machines, self._wiped_machines, self.is_active = set(), set(), True
+        self._saved_stores = [self._cluster.save_store()]
 
     def schedule_faults(self, count, seconds):
         for _ in range(count):
@@ -131,8 +142,10 @@ class RandomFaults:
 
     def _start_fault(self):
         cluster, kind = self._cluster, self._random.choice(FAULT_KINDS)
-        if self.is_active and kind == "lose store":
-            cluster.load_store(cluster.empty_store)
+        if "store" in kind:
+            self._saved_stores.append(cluster.save_store())
+            if self.is_active:
+                cluster.load_store(cluster.empty_store if "lose" in kind else self._random.choice(self._saved_stores))
             return
         candidates = list(
             filter(self._is_tolerated, cluster.coordinators if "coordinator" in kind else cluster.workers)
@@ -192,8 +205,11 @@ def run_schedule(seed):
 
 
 if __name__ == "__main__":
+    logging.disable()
     for each_seed in range(*map(int, sys.argv[1:])):
         try:
             run_schedule(each_seed)
         except Exception as error:
             print(f"seed {each_seed}: {error!r:.1500}", flush=True)
+        else:
+            print(f"seed {each_seed}: passed", flush=True)

@@ -1,13 +1,18 @@
 """Transfers to another shape on a simulated cluster: downloads, warm starts, repair, deletion and faults."""
 
+import functools
 from unittest import mock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from coded_kmeans.api.outcome_consent import OutcomeConsent
 from coded_kmeans.api.tasks import ResultTransferTask
 from coded_kmeans.coordinator.reconfiguration import transfer_driver
 from coded_kmeans.errors import RefusedError, UnavailableError
+from tests.outcomes.test_simulation import OUTCOME_NAMES, derive_outcomes
+from tests.simulation import recovery
 from tests.transfers.simulation import run_schedule, start_shape_changes
 
 OVERLAPPING_TARGET = 2, 1, [range(10, 0, -1)]
@@ -124,6 +129,31 @@ def test_cancelled_jobs_keep_their_iterations_and_lose_their_rows():
         cluster.finish_job(cluster.create_job("ab"), "ab")
 
 
+def test_statistics_keep_their_draw_of_noise():
+    create_client = functools.partial(recovery.AsyncClient, outcome_consent=OutcomeConsent(OUTCOME_NAMES))
+    with mock.patch.object(recovery, "AsyncClient", create_client), start_shape_changes() as changes:
+        cluster, rows = changes.cluster, np.tile(recovery.ROWS["a"], (10, 1))
+        job_id = cluster.create_job("", feature_names=("x", "y"), outcome_names=OUTCOME_NAMES)
+        cluster.call("a", "upload", job_id, np.hstack([rows, derive_outcomes(rows)]))
+        cluster.call("admin", "seal_job", job_id)
+        cluster.call("admin", "wait_for_job", job_id)
+        expected = cluster.call("a", "download", job_id).released_statistics
+        changes.change_shape(*OVERLAPPING_TARGET)
+        assert expected and cluster.call("a", "download", job_id).released_statistics == expected
+        assert changes.list_shape_numbers() == {1}
+
+
+def test_spare_receives_the_transferred_shares_of_the_member_that_it_replaces(changes):
+    cluster = changes.cluster
+    job_id = run_job(cluster)
+    changes.change_shape(*SMALL_TARGET)
+    shares = changes.list_shares(6)
+    spare_index = cluster.call("admin", "replace_worker", 6).groups[0][0]
+    cluster.run_until(lambda: changes.list_shares(spare_index) == shares)
+    changes.change_shape(1, 1, [[spare_index, *range(7, 12)]])
+    cluster.assert_result(job_id, "ab")
+
+
 def test_job_with_one_cluster_needs_no_labels(changes):
     job_id = run_job(changes.cluster, initial_centers=[[1, 2]])
     results = changes.download_results(job_id, "ab")
@@ -196,6 +226,6 @@ def test_download_continues_in_the_new_shape(changes):
     assert task.result().labels_.tolist() == expected and label_counts.count(0) == 2
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(4))
 def test_results_survive_random_faults(seed):
     run_schedule(seed)

@@ -50,7 +50,10 @@ def _wait_for_members(cluster: ClusterConfig, target: Shape, status: Reconfigura
     return Waiting(f"workers {sorted(missing)} to run with writable disks, on {hosts}") if missing else None
 
 
-def _wait_for_transfer(status: ReconfigurationStatus) -> Waiting | None:
+def _wait_for_transfer(target: Shape, status: ReconfigurationStatus) -> Waiting | None:
+    missing = _list_missing_members(target.groups, target.fault_threshold, status.usable_workers)
+    if missing and (status.untransferred_job_ids or status.incomplete_groups):
+        return Waiting(f"workers {missing} to run with writable disks")
     if status.untransferred_job_ids:
         return Waiting(f"the transfer of the results of jobs {_format_names(status.untransferred_job_ids)}")
     if status.incomplete_groups:
@@ -71,7 +74,7 @@ def choose_step(
     if missing := _list_missing_members(status.groups, cluster.fault_threshold, stored_workers):
         return Waiting(f"workers {missing} to store configuration {cluster.configuration_number}")
     if cluster.target_shape:
-        return _wait_for_jobs(status) or _wait_for_transfer(status) or cluster.apply_target()
+        return _wait_for_jobs(status) or _wait_for_transfer(cluster.target_shape, status) or cluster.apply_target()
     if target := plan.target:
         return _wait_for_members(cluster, target, status) or _wait_for_jobs(status) or cluster.set_target(target)
     if status.obsolete_object_count:

@@ -36,10 +36,11 @@ from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 
 PERIOD_SECONDS = 0.5
 CONCURRENT_ATTEMPT_COUNT = 4
+"""Of each sending group, and of each receiving one."""
 MAXIMUM_HOP_BYTES = 16 * 2**20
-"""Of one worker in one attempt. An attempt holds about eight times as much."""
+"""Of one worker in one attempt."""
 BUDGET_DIVISOR = 128
-"""With it, the concurrent attempts take a quarter of a small memory budget. They reserve nothing, like repairs."""
+"""A hop has at most this part of the memory budget, because the attempts reserve nothing, like repairs."""
 
 logger = logging.getLogger(__name__)
 
@@ -51,7 +52,10 @@ class ResultTransferDriver:
         self._target_group = context.cluster.select_shape(self._target.number).group
         self._outputs: dict[str, dict[ResultKey, TransferAttempt]] = {}
         """By job id, the finished attempts that no record names yet."""
-        self._slots = asyncio.Semaphore(CONCURRENT_ATTEMPT_COUNT)
+        self._sender_slots, self._receiver_slots = (
+            [asyncio.Semaphore(CONCURRENT_ATTEMPT_COUNT) for _ in range(shape.group_count)]
+            for shape in (context.cluster.shape, self._target)
+        )
         self._running: dict[str, asyncio.Task[None]] = {}
         self._earlier_omissions: list[int] = []
 
@@ -140,7 +144,10 @@ class ResultTransferDriver:
         group, job_id = progress.retained_layout.group, progress.job.job_id
         policy, named_workers = RetryPolicy(True, self._earlier_omissions), list[int]()
         while True:
-            async with self._slots:
+            async with (
+                self._sender_slots[transfer.sending_group_index],
+                self._receiver_slots[transfer.receiving_group_index],
+            ):
                 dealers, senders, receivers = slacks = self._list_slacks(group, transfer)
                 if any(each.margin < 0 for each in slacks):
                     return
