@@ -154,4 +154,5 @@ Each file records one design decision: the problem, the options with their figur
 - [upgrade-checks.md](upgrade-checks.md): Real upgrades with edited groups, absent workers and stale etcd members
 - [test-scheduling.md](test-scheduling.md): The wall time of the test suite
 - [reconfiguration.md](reconfiguration.md): Signed configurations instead of a consensus on them, the three steps of a change of the groups, and consent.
+- [result-transfer.md](result-transfer.md): Resharing retained results to groups with other sizes and thresholds, and the record that names them
 - [outcomes.md](outcomes.md): Outcomes and their noisy statistics: a key from the uploads, rounded sizes, and wrong factors without surplus answers
