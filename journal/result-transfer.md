@@ -3,7 +3,7 @@
 ## Problem
 
 A [change of the groups](reconfiguration.md) must keep every download identical, and make the old disks useless together with the new ones. The existing transfer needed two
-disjoint groups with equal n, T, S and L. Labels are the bulk: a week of the nightly job has 126 GB of label bits, in 363 GB of shares. They are packed 4 L rows to a polynomial, so another L moves every row.
+disjoint groups with equal n, T, S and L. Labels are the bulk: a week of the nightly job has 126 billion slots of four label bits, in 363 GB of shares. They are packed 4 L rows to a polynomial, so another L moves every row.
 
 ## The protocol
 
@@ -12,7 +12,7 @@ The byte counts are for n = 150 and L = 52, per slot of four label bits. Only th
 | Option | Bytes | Assessment |
 |---|--:|---|
 | Each sender deals its Lagrange term of every value in the new layout | 390 | Any layout, but the senders must be agreed first, and a week would send 49 TB. |
-| Each sender deals L' of its shares as one polynomial (Desmedt and Jajodia) | 7.5 | It needs an agreement among the receivers. It transposes rows and slots, so a client would have to undo the permutation of every earlier change. |
+| Each sender deals L' of its shares as one polynomial | 7.5 | It needs an agreement among the receivers. It transposes rows and slots, so a client would have to undo the permutation of every earlier change. |
 | Holders download and upload their labels again | 5.8 | Every bank would have to act, and nobody may download the state of a warm start. |
 | **The stripe code, with kings that encode in the receivers' code** | 7.6 | Two hops from any quorum, and the layout of a new job. Download, repair and warm start need no second format. |
 
@@ -71,5 +71,5 @@ per sending and per receiving group, so that it grows with the cluster. That doe
 
 ## Not done
 
-- No rank test runs at n = 150. The small ones have up to 11 workers per group.
+- The rank test at n = 150 covers only F_p. Those of labels have up to 6 workers per group.
 - No transfer has run between separate machines.

@@ -9,14 +9,18 @@ import pytest
 
 from coded_kmeans.api.tasks import ResultPart, ResultTransferTask
 from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.mpc.primitives import repacking
+from coded_kmeans.mpc.primitives.stripes import FROM_KINGS, TO_KINGS
 from coded_kmeans.planning import result_transfers
 from coded_kmeans.planning.programs import CHECK_STAGE, build_program
+from tests.privacy.test_production_size import COALITION, GROUP, check_threshold
 from tests.support.audit import RankTest
-from tests.support.protocol import Faults
+from tests.support.column_audit import INPUT_COLUMN_COUNT, ColumnAudit
+from tests.support.protocol import Faults, bind_function
 from tests.support.scenarios import PARAMETERS, create_inputs
 from tests.transfers.support import create_network, list_receivers
 
@@ -88,3 +92,36 @@ def test_result_check_leaks_only_if_the_slots_of_its_masks_are_equal(monkeypatch
     assert measure_leak(BINARY_FIELD, SMALLEST, SMALL, (1, 6)) == 0
     monkeypatch.setattr(result_transfers, "transfer_check_masks", transfer_equal_slots)
     assert measure_leak(BINARY_FIELD, SMALLEST, SMALL, (1, 6)) > 0
+
+
+class TwoDegreeAudit(ColumnAudit):
+    """The pads of each hop are multiples of one polynomial of their own degree."""
+
+    def _choose_shares(self, dealer, part, secrets):
+        self.directions = [self.polynomials[part.degree]]
+        return super()._choose_shares(dealer, part, secrets)
+
+
+def test_150_workers_with_t_15_transfer_to_120_with_t_20():
+    """Five colluders are in both groups, and so are five other workers."""
+    target = GroupParameters(120, 20, 23, 2)
+    receivers = list_receivers(GROUP, target, (*COALITION[:5], *range(50, 55)))
+    new_colluders = (*COALITION[:5], *receivers[5:80:5])
+    column_count = 2 * (15 + 20) + 3 * INPUT_COLUMN_COUNT
+    audit = TwoDegreeAudit(PRIME_FIELD, GROUP, COALITION + new_colluders[5:], column_count)
+    audit.network = create_network(GROUP, receivers)
+    audit.polynomials = {degree: audit.create_polynomial(degree) for degree in (GROUP.degree, GROUP.product_degree)}
+    points = tuple(range(GROUP.product_degree + 1))
+    decoder = get_code(PRIME_FIELD, GROUP).get_stripe_decoder(points)
+    stripes = PRIME_FIELD.matmul(decoder, audit.polynomials[GROUP.product_degree][points, None])
+
+    def repack_centers(values):
+        receiver = values.program.create_receiver_view(target, receivers)
+        return repacking.repack(
+            values.reshape(1, -1), receiver, lambda slots: slots[:1].repeat(target.slot_count, 0), 1
+        )
+
+    audit.run(bind_function(repack_centers, audit.create_inputs(audit.polynomials[GROUP.degree], stripes[:, None])))
+    assert len(new_colluders) == target.privacy_threshold and audit.measure_leak() == 0
+    check_threshold(audit, TO_KINGS)
+    assert audit.measure_leak((*new_colluders, receivers[1]), FROM_KINGS) > 0

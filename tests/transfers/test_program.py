@@ -57,3 +57,10 @@ def test_wrong_stored_share_is_detected_with_s_workers_down(source, batch_row_co
     shares[1] = bytes([shares[1][0] ^ 1]) + shares[1][1:]
     with pytest.raises(ProtocolError, match="inconsistent"):
         results.run_transfer(faults=Faults(stopped_positions=frozenset({0})))
+
+
+def test_labels_move_between_large_groups():
+    source, target = GroupParameters(150, 15, 15, 2), GroupParameters(140, 16, 23, 2)
+    results = StoredResults(source, target, list_receivers(source, target, range(149, 29, -1)), [[20_000, 1], [9_000]])
+    faults = Faults(stopped_positions=frozenset(range(25, 40)))
+    assert all(results.has_plaintext(*each) for each in results.run_transfer(faults=faults).items())
