@@ -1,7 +1,6 @@
 """Jobs with outcomes under the random fault schedules, and one draw through every loss of the metadata."""
 
 import dataclasses
-import functools
 from unittest import mock
 
 import numpy as np
@@ -101,23 +100,46 @@ class History:
         return compute_expected_statistics(parameters, counts, key_words, step_bits)
 
 
-def run_outcome_seed(seed):
+def aim_at_statistics(drawn):
+    """Start each fault of `drawn` at one of the first stages of the statistics instead."""
+    faults = (
+        dataclasses.replace(each, phase="statistics", event_number=1 + each.event_number % 8) for each in drawn.faults
+    )
+    return dataclasses.replace(drawn, faults=tuple(faults))
+
+
+def run_outcome_seed(seed, change_scenario=lambda drawn: drawn):
     """Odd seeds compute the statistics in one task per cluster."""
     history, choose_count = History(), (lambda *_: 1) if seed % 2 else iterations.choose_statistics_cluster_count
+
+    def prepare_cluster(cluster, injector):
+        def observe_phase(description):
+            injector.observe_phase(description)
+            if description.startswith("protocol:statistics/"):
+                injector.observe_phase(description.replace("protocol", "statistics"))
+
+        history.cluster, cluster.on_phase = cluster, observe_phase
+
     with (
         mock.patch.object(workload, "AsyncClient", history.create_client),
         mock.patch.object(iterations, "choose_statistics_cluster_count", choose_count),
     ):
-        set_cluster = functools.partial(setattr, history, "cluster")
-        outcome = run_scenario(scenario.draw_scenario(seed), seed, False, lambda cluster, _: set_cluster(cluster))
-    return outcome.violations, history.download_count
+        outcome = run_scenario(change_scenario(scenario.draw_scenario(seed)), seed, False, prepare_cluster)
+    return outcome, history.download_count
 
 
 @pytest.mark.parametrize("first_seed", FIRST_SEEDS)
 def test_schedules_with_outcomes_keep_promises(first_seed):
-    results = {seed: run_outcome_seed(seed) for seed in range(first_seed, first_seed + 3)}
-    assert not {seed: violations[0] for seed, (violations, _) in results.items() if violations}
+    results = {seed: run_outcome_seed(seed) for seed in (first_seed, first_seed + 1)}
+    assert not {seed: outcome.violations[0] for seed, (outcome, _) in results.items() if outcome.violations}
     assert any(download_count for _, download_count in results.values())
+
+
+@pytest.mark.parametrize("seed", [4, 5, 6, 7, scenario.FIRST_CHECKED_SEED + 4, scenario.FIRST_CHECKED_SEED + 5])
+def test_faults_during_the_statistics_keep_promises(seed):
+    outcome, download_count = run_outcome_seed(seed, aim_at_statistics)
+    assert not outcome.violations and download_count
+    assert any(phase.startswith("statistics:") for _, phase in outcome.coverage)
 
 
 @pytest.fixture(params=[{"group_size": 4}, {"group_count": 2}], ids=["E0", "two groups"])

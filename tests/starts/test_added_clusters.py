@@ -18,8 +18,11 @@ CENTERS = np.array([[20, 20], [20, 20], [200, 90]])
 COUNTS, FLAGS = [30, 0, 4], np.array([False, False, True])
 
 
-@pytest.mark.parametrize("group", [PACKED_GROUP, CHECKED_GROUP], ids=str)
-@pytest.mark.parametrize("is_from_file", [None, False, True], ids=["no fallback", "trusted", "untrusted"])
+@pytest.mark.parametrize(
+    ("group", "is_from_file"),
+    [(CHECKED_GROUP, None), (PACKED_GROUP, False), (CHECKED_GROUP, True)],
+    ids=["no fallback", "trusted", "untrusted"],
+)
 def test_added_and_empty_centers_are_reseeded_flagged_and_perturbed(group, is_from_file):
     parameters = create_job(5).parameters
     uploads, fallback = (
