@@ -102,6 +102,12 @@ def test_error_in_memory_or_a_message_gives_no_wrong_output_or_factor(kind, grou
     assert outcomes.count("harmless") < 2 / 3 * len(outcomes)
 
 
+def test_last_pass_with_leader_masks_is_exact():
+    scenario = get_scenario(GROUP, "leader-mask last pass", 1)
+    assert scenario.task.mask_format.serves_one_leader
+    assert scenario.is_exact(scenario.reference) and scenario.is_complete(scenario.reference)
+
+
 @pytest.mark.parametrize("kind", ["last pass", "statistics"])
 def test_wrong_stored_share_is_detected_before_it_is_used_without_surplus_answers(kind):
     scenario = get_scenario(without_surplus.GROUP, kind, 1)

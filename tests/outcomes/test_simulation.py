@@ -28,7 +28,6 @@ FIRST_SEEDS = (
     scenario.FIRST_INVALID_UPLOAD_SEED,
     scenario.FIRST_CHECKED_SEED,
     scenario.FIRST_CORRUPTION_SEED,
-    scenario.FIRST_MASK_SEED,
     scenario.FIRST_ROLE_SEED,
     scenario.FIRST_DEGRADATION_SEED,
 )
@@ -135,7 +134,7 @@ def test_schedules_with_outcomes_keep_promises(first_seed):
     assert any(download_count for _, download_count in results.values())
 
 
-@pytest.mark.parametrize("seed", [4, 5, 6, 7, scenario.FIRST_CHECKED_SEED + 4, scenario.FIRST_CHECKED_SEED + 5])
+@pytest.mark.parametrize("seed", [4, 5, 7, 8, scenario.FIRST_CHECKED_SEED + 4, scenario.FIRST_CHECKED_SEED + 5])
 def test_faults_during_the_statistics_keep_promises(seed):
     outcome, download_count = run_outcome_seed(seed, aim_at_statistics)
     assert not outcome.violations and download_count
@@ -191,6 +190,28 @@ def test_two_jobs_have_different_noise_and_keep_no_exact_totals(cluster):
     cluster.run_until(lambda: not cluster.count_copies("/outcomes-") and not cluster.count_copies("/rows-"))
     with pytest.raises(PermissionDeniedError):
         cluster.call("c", "download", job_ids[0])
+
+
+def test_last_pass_sums_the_outcomes_with_stored_masks(cluster):
+    job_id = cluster.create_job("ab", expected_row_count=100)
+    while cluster.get_status(job_id).masks.coverage < 1:
+        cluster.advance_time(1)
+    cluster.finish_job(job_id, "ab")
+    tasks = cluster.call("admin", "list_tasks", job_id)
+    assert {each.used_masks for each in tasks if (each.kind, each.pass_index) == ("assign", 1)} == {True}
+
+
+def test_last_pass_in_parts_joins_the_outcomes(cluster):
+    """As for a group whose attempts keep failing, each batch runs one segment at a time."""
+    iterate_tasks = iterations.JobIterations.iterate_tasks
+
+    def iterate_parts(self):
+        return (each.select_part(0) if each.key.kind == "assign" else each for each in iterate_tasks(self))
+
+    with mock.patch.multiple(iterations.JobIterations, iterate_tasks=iterate_parts, iterate_early_batches=lambda _: ()):
+        cluster.finish_job(job_id := cluster.create_job("abc"), "abc")
+    assert ("part", 1) in {(each.kind, each.pass_index) for each in cluster.call("admin", "list_tasks", job_id)}
+    cluster.run_until(lambda: not cluster.count_copies("/outcomes-"))
 
 
 def test_lost_shares_of_the_statistics_are_repaired(cluster):
