@@ -113,11 +113,13 @@ def test_worker_serves_statistics_only_to_the_jobs_holders(profiles, results, na
         asyncio.run(read_share())
 
 
-def test_refused_upload_sends_nothing_and_other_flags_are_other_rows(clients):
+def test_refused_upload_sends_nothing_and_other_flags_are_other_rows(clients, tmp_path):
     job_id, rows = clients["admin"].create_job(JOB), UPLOADS["a"].copy()
     for method in (clients["c"].check_upload, clients["c"].upload, clients["c"].participate):
         with pytest.raises(RefusedError, match="not in the allowed_outcome_names"):
             method(job_id, rows)
+    with pytest.raises(InvalidInputError, match="id_column must not be 'is_fraud_rate'"):
+        clients["a"].participate(job_id, create_table(rows), output_directory=tmp_path, id_column="is_fraud_rate")
     rows[-1, -1] = 2
     with pytest.raises(InvalidInputError, match=r"row 899 \(0-based index\), column 'outcome_1'"):
         clients["a"].upload(job_id, rows)

@@ -8,6 +8,8 @@ from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.reference import Fallback, Reference
 from coded_kmeans.lloyd.seeding.plan import SeedingPlan
 from coded_kmeans.planning.seeding import MAXIMUM_ROUND_COUNT, list_reseeding_splits
+from tests.cli.support import INITIAL_CENTERS
+from tests.simulation.recovery import ROWS, start_recovery_cluster
 from tests.starts.support import create_job, create_reference, create_uploads, list_chunked_uploads
 from tests.starts.test_programs import CHECKED_GROUP, PACKED_GROUP
 from tests.starts.test_reseeding import check_reseeding
@@ -36,13 +38,35 @@ def test_added_and_empty_centers_are_reseeded_flagged_and_perturbed(group, is_fr
     assert not set(map(tuple, reference.quantized_centers[3:])) & set(map(tuple, np.vstack([*uploads, [0, 0]])))
 
 
-def test_large_increase_with_dropped_bits_runs_in_several_tasks():
-    parameters = create_job(20, precision_bits=25).parameters
+def test_large_increase_survives_the_loss_of_the_metadata_between_its_tasks():
+    with start_recovery_cluster() as cluster:
+        cluster.finish_job(source_id := cluster.create_job("ab"), "ab")
+        options = {"cluster_count": 20, "feature_count": 2, "initial_centers": None}
+        job_id = cluster.create_job("ab", initial_centers_from_job=source_id, **options)
+        cluster.call("admin", "seal_job", job_id)
+        cluster.run_until(lambda: any("/reseed/" in key for key in cluster.database.entries))
+        cluster.restart_coordinators(cluster.empty_store)
+        parameters, uploads = cluster.call("admin", "wait_for_job", job_id).parameters, [ROWS["a"], ROWS["b"]]
+        assert sum(each.kind == "reseed" for each in cluster.call("admin", "list_tasks", job_id)) == 3
+        source = Reference(cluster.read_job(source_id).parameters, INITIAL_CENTERS)
+        list(iterate_reference(source, uploads, 1))
+        state = source.quantized_centers, source.is_withheld, 2, source.fallback
+        (reference := Reference.create_from_state(parameters, *state)).reseed_centers(
+            source.cluster_counts, list_chunked_uploads(uploads)
+        )
+        list(iterate_reference(reference, uploads, 1))
+        result = cluster.call("a", "download", job_id)
+        np.testing.assert_array_equal(result.quantized_centers, reference.released_quantized_centers)
+        np.testing.assert_array_equal(result.labels_, reference.assign(ROWS["a"]))
+
+
+def test_added_centers_with_dropped_bits():
+    parameters = create_job(3, precision_bits=25).parameters
     assert SeedingPlan(parameters, 60).dropped_bits
     reference = check_reseeding(
         parameters, create_uploads(parameters, [60]), CENTERS[:1] << 17, [60], group=CHECKED_GROUP
     )
-    assert len(np.unique(reference.quantized_centers, axis=0)) == 20
+    assert len(np.unique(reference.quantized_centers, axis=0)) == 3
 
 
 def test_no_task_of_the_largest_increase_has_more_rounds_than_one_of_k_means_plus_plus():

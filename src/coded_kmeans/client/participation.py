@@ -29,6 +29,7 @@ from coded_kmeans.api.upload_requests import (
     UploadReceipt,
 )
 from coded_kmeans.client.callbacks import run_callback
+from coded_kmeans.client.cluster_statistics import check_rate_names
 from coded_kmeans.client.connections.peers import generate_backoff_delays
 from coded_kmeans.client.connections.session import ProgressCallback
 from coded_kmeans.client.output_directory import check_output_directory
@@ -226,6 +227,7 @@ class Participation:
         upload = await self.uploader.scan_rows(job_id, self.data, self.name, self.allow_duplicate)
         self._scans[upload.rows.parameters] = upload.rows
         if self.id_column is not None:
+            check_rate_names(self.id_column, upload.rows.parameters)
             blocks = chain.from_iterable(read_blocks(upload.rows.sources, upload.rows.parameters, self.id_column))
             while await asyncio.to_thread(lambda: next(blocks, None)):
                 pass
