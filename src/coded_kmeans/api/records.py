@@ -151,6 +151,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The batches of the first pass that had finished at the seal. That pass omits their segments from the others."""
     lane_count: int = 0
     """The lanes at its creation. With `batch_block_limit`, it fixes the batches for which masks are prepared."""
+    masked_block_limit: int = 0
+    """Unless it is 0, it replaces `batch_block_limit` for the passes of a job with value masks."""
     uses_leader_masks: bool = False
     """Whether its stored masks are leader masks, which also decide its batches."""
     configuration_number: int = 0

@@ -30,7 +30,7 @@ def plan_batches(cluster: ClusterConfig, job: JobRecord, manifests: Sequence[Man
     layout, holder_count = job.get_layout(cluster), len({manifest.holder for manifest in manifests})
     rule = choose_release_rule(job.parameters, holder_count, job.parameters.iteration_count)
     memory_bytes = choose_task_memory_bytes(cluster.worker_memory_budget_bytes)
-    plan = plan_job_masks(cluster, job) if job.uses_leader_masks else None
+    plan = plan_job_masks(cluster, job)
 
     def plan_group(group_index: int) -> tuple[int, ...]:
         segments = [

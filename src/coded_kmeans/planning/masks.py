@@ -15,9 +15,16 @@ from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.mpc.masks.format import MaskFormat, count_leader_slices, fits_mask
 from coded_kmeans.mpc.masks.slicing import MAXIMUM_MASK_UNITS
+from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.mpc.slices.agreement import count_epoch_slices
 from coded_kmeans.mpc.slices.leader_runs import MAXIMUM_CONCURRENT_BATCH_COUNT
-from coded_kmeans.planning.sizing import BATCHES_IN_FLIGHT, choose_batch_sizes, count_batches
+from coded_kmeans.planning.sizing import (
+    BATCHES_IN_FLIGHT,
+    choose_batch_block_limit,
+    choose_batch_sizes,
+    count_batches,
+    predict_task_cost,
+)
 
 OBJECTS_PER_BATCH = 30
 """A batch discards half an object on average. More objects would mean more files, and more names in every inventory."""
@@ -32,6 +39,8 @@ LEADER_OBJECTS_PER_BATCH = 3
 """An object of leader masks is one preparation, which needs about 1.4 times the memory of a batch of its size."""
 BATCH_LIMIT_TOLERANCE = 1.1
 """A batch may exceed the job's limit by this factor, so that it fills whole objects of leader masks."""
+MAXIMUM_MASKED_BATCH_FACTOR = 1.75
+"""A batch with value masks exceeds the job's limit by at most this factor, so that it also fits without them."""
 RUNS_PER_SITE = 16
 """A run uses its leader's uplink in bursts, so about this many must share one to fill it (journal/full-uplinks.md)."""
 SEGMENTS_PER_LEADER_BATCH = 16
@@ -179,6 +188,39 @@ def _limit_leader_batches(cluster: ClusterConfig, layout: ShareLayout, block_cou
     return min(max(limit, least_limit), block_limit)
 
 
+def _can_use_masks(layout: ShareLayout) -> bool:
+    parameters = layout.parameters
+    has_labels = parameters.expected_row_count is not None and parameters.label_bits > 0
+    return has_labels and fits_mask(layout.group, parameters.score_bits)
+
+
+def _choose_value_format(cluster: ClusterConfig, layout: ShareLayout, block_count: int) -> MaskFormat:
+    """Return the value masks for batches of at most `block_count` blocks."""
+    group, parameters = layout.group, layout.parameters
+    slicing = plan_batch(group, parameters, block_count)
+    least_count = min(-(-MINIMUM_OBJECT_UNITS // slicing.mask_format.count_units(group)), slicing.slice_count)
+    count = max(-(-slicing.slice_count // OBJECTS_PER_BATCH), least_count)
+    mask_format = replace(slicing.mask_format, is_compact=cluster.compact_masks, masks_per_object=count)
+    return mask_format.add_label_masks(group, parameters.cluster_count, parameters.label_bits)
+
+
+def choose_masked_block_limit(cluster: ClusterConfig, layout: ShareLayout, block_limit: int, lane_count: int) -> int:
+    """Return the most blocks in a batch of a job with value masks. `block_limit` is that of a job without masks.
+
+    Lanes divide the memory, which makes the frames small. Such a batch needs a third less, so it can be larger. If it
+    lacks its masks, fewer run at once (journal/engines.md).
+    """
+    if not (lane_count and _can_use_masks(layout)) or cluster.mask_storage_bytes == 0:
+        return block_limit
+
+    def predict_cost(block_count: int) -> Cost:
+        plan = MaskPlan(layout, _choose_value_format(cluster, layout, block_count), block_count, 1)
+        return predict_task_cost(layout.group, plan.create_task(block_count))
+
+    limit = choose_batch_block_limit(cluster, layout.parameters, lane_count, predict_cost)
+    return min(max(limit, block_limit), int(MAXIMUM_MASKED_BATCH_FACTOR * block_limit))
+
+
 @functools.lru_cache(64)
 def plan_masks(
     cluster: ClusterConfig,
@@ -192,12 +234,7 @@ def plan_masks(
 
     A plan of leader masks may have smaller segments than `segment_block_count`, which the job must then use.
     """
-    parameters = layout.parameters
-    if (
-        parameters.expected_row_count is None
-        or not parameters.label_bits
-        or not fits_mask(layout.group, parameters.score_bits)
-    ):
+    if not _can_use_masks(layout):
         return None
     block_count = count_expected_blocks(cluster, layout)
     block_count += int(PADDING_FRACTION * block_count)
@@ -205,16 +242,13 @@ def plan_masks(
         batch_block_limit = _limit_leader_batches(cluster, layout, block_count, batch_block_limit)
         segment_block_count = min(segment_block_count, -(-batch_block_limit // SEGMENTS_PER_LEADER_BATCH))
     largest_size = _list_batch_sizes(block_count, segment_block_count, batch_block_limit, lane_count)[-1]
-    slicing = plan_batch(layout.group, parameters, largest_size)
-    least_count = min(-(-MINIMUM_OBJECT_UNITS // slicing.mask_format.count_units(layout.group)), slicing.slice_count)
-    count = max(-(-slicing.slice_count // OBJECTS_PER_BATCH), least_count)
-    mask_format = replace(slicing.mask_format, is_compact=cluster.compact_masks, masks_per_object=count)
-    mask_format = mask_format.add_label_masks(layout.group, parameters.cluster_count, parameters.label_bits)
+    mask_format = _choose_value_format(cluster, layout, largest_size)
     plan = MaskPlan(layout, mask_format, batch_block_limit, segment_block_count, lane_count)
     return _plan_leader_masks(plan, min(block_count, batch_block_limit)) if uses_leader_masks else plan
 
 
 def plan_job_masks(cluster: ClusterConfig, job: JobRecord) -> MaskPlan | None:
     layout = job.get_layout(cluster)
-    sizes = job.batch_block_limit, layout.count_blocks(job.segment_row_count)
+    block_limit = job.batch_block_limit if job.uses_leader_masks else job.masked_block_limit or job.batch_block_limit
+    sizes = block_limit, layout.count_blocks(job.segment_row_count)
     return plan_masks(cluster, layout, *sizes, job.lane_count, job.uses_leader_masks)

@@ -31,6 +31,8 @@ from coded_kmeans.planning.programs import build_program
 
 BATCHES_IN_FLIGHT = 3
 """For predictions: about how many are in their large hops at a time."""
+FREE_EPOCH_COUNT = 2
+"""A new attempt leaves room for this many spare epochs, which any attempt of the group may open."""
 BATCH_BUDGET_FRACTION = 0.26
 """The part of a worker's memory budget for one batch without stored masks."""
 RESERVED_MEMORY_BYTES = 384 * 2**20
@@ -109,11 +111,15 @@ def compute_attempt_memory_limit(budget_bytes: int, lane_count: int = 0) -> int:
     return max(budget_bytes - reserved_bytes, min(budget_bytes, MINIMUM_ATTEMPT_MEMORY_BYTES))
 
 
+def _count_concurrent_batches(lane_count: int) -> int:
+    return max(lane_count + 1, BATCHES_IN_FLIGHT)
+
+
 def _scale_budget(budget_bytes: int, lane_count: int) -> int:
     """Return the budget whose batches are such that one per lane, and a further one, fit `budget_bytes`."""
     if not lane_count:
         return budget_bytes
-    batch_bytes = compute_attempt_memory_limit(budget_bytes, lane_count) // max(lane_count + 1, BATCHES_IN_FLIGHT)
+    batch_bytes = compute_attempt_memory_limit(budget_bytes, lane_count) // _count_concurrent_batches(lane_count)
     return min(RESERVED_MEMORY_BYTES + BATCHES_IN_FLIGHT * batch_bytes, budget_bytes)
 
 
@@ -144,37 +150,56 @@ def _round_block_limit(layout: ShareLayout, block_limit: int) -> int:
     return slice_count * (period_count * period_unit_count // cluster_count) or block_limit
 
 
+def _count_peak_bytes(cost: Cost, lane_count: int) -> float:
+    """Return the memory of one of the concurrent batches. Those of lanes share their spare epochs, as in admission."""
+    if not lane_count:
+        return cost.peak_memory_bytes
+    spare_bytes = FREE_EPOCH_COUNT * cost.slices.epoch_bytes / _count_concurrent_batches(lane_count)
+    return cost.count_held_bytes(cost.slices.slice_count, 0) + spare_bytes
+
+
 def _shrink_to_peak_limit(
-    layout: ShareLayout, block_limit: int, peak_limit: float, round_down: Callable[[int], int]
+    predict_cost: Callable[[int], Cost],
+    block_limit: int,
+    peak_limit: float,
+    lane_count: int,
+    round_down: Callable[[int], int],
 ) -> int:
     while (block_limit := round_down(block_limit)) > 1:
-        cost = predict_batch_cost(layout, block_limit)
-        if (scale := max(peak_limit / cost.peak_memory_bytes, MINIMUM_BATCH_MEMORY_BYTES / cost.memory_bytes)) >= 1:
+        peak_bytes = _count_peak_bytes(cost := predict_cost(block_limit), lane_count)
+        if (scale := max(peak_limit / peak_bytes, MINIMUM_BATCH_MEMORY_BYTES / cost.memory_bytes)) >= 1:
             break
         block_limit = max(int(min(scale, _MAXIMUM_SHRINK_SCALE) * block_limit), 1)
     return block_limit
 
 
-def predict_block_price(layout: ShareLayout, block_count: int) -> float:
-    """Return one worker's bytes per block in batches of `block_count`, with FRAME_PRICE_BYTES more for each frame."""
-    cost = predict_batch_cost(layout, block_count)
+def compute_block_price(cost: Cost, block_count: int) -> float:
+    """Return one worker's bytes per block in a batch of `block_count`, with FRAME_PRICE_BYTES more for each frame."""
     return (cost.sent_bytes + FRAME_PRICE_BYTES * cost.message_count) / block_count
 
 
-def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters, lane_count: int = 0) -> int:
+def choose_batch_block_limit(
+    cluster: ClusterConfig,
+    parameters: JobParameters,
+    lane_count: int = 0,
+    predict_cost: Callable[[int], Cost] | None = None,
+) -> int:
     """Return the most blocks in one batch. BATCHES_IN_FLIGHT of them leave the reserve, their extra pads included.
 
     With the rotation code, the sizes that fill an epoch are far apart. Fewer and larger slices can then be cheaper.
+    `predict_cost` takes a block count. The default is that of a batch without stored masks.
     """
     layout, budget_bytes = ShareLayout(cluster.group, parameters), _scale_budget(cluster.batch_budget_bytes, lane_count)
-    largest_limit = _choose_block_limit(
-        functools.partial(predict_batch_cost, layout), choose_batch_memory_bytes(budget_bytes)
+    predict, peak_limit = (
+        predict_cost or functools.partial(predict_batch_cost, layout),
+        _compute_peak_memory_limit(budget_bytes),
     )
-    shrink = functools.partial(_shrink_to_peak_limit, layout, largest_limit, _compute_peak_memory_limit(budget_bytes))
+    largest_limit = _choose_block_limit(predict, choose_batch_memory_bytes(budget_bytes))
+    shrink = functools.partial(_shrink_to_peak_limit, predict, largest_limit, peak_limit, lane_count)
     limits = [shrink(functools.partial(_round_block_limit, layout))]
     if _get_conversion_code(layout, largest_limit).period > 1:
         limits.append(shrink(int))
-    return min(limits, key=functools.partial(predict_block_price, layout))
+    return min(limits, key=lambda limit: compute_block_price(predict(limit), limit))
 
 
 def choose_validation_block_limit(layout: ShareLayout, batch_block_limit: int) -> int:

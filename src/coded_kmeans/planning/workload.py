@@ -30,7 +30,13 @@ from coded_kmeans.lloyd.seeding.plan import SeedingPlan, count_sampled_rows
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.planning import sizing
 from coded_kmeans.planning.mask_choice import Resources, prefers_leader_masks
-from coded_kmeans.planning.masks import MAXIMUM_OBJECTS_PER_GROUP, LeaderMaskPlan, MaskPlan, plan_masks
+from coded_kmeans.planning.masks import (
+    MAXIMUM_OBJECTS_PER_GROUP,
+    LeaderMaskPlan,
+    MaskPlan,
+    choose_masked_block_limit,
+    plan_masks,
+)
 from coded_kmeans.planning.programs import build_program
 from coded_kmeans.planning.seeding import choose_masks, choose_perturbed_center_count, choose_round_count
 from coded_kmeans.planning.timing import Attempts
@@ -104,7 +110,11 @@ class Workload:
         return attempts
 
     def _list_batches(self, plan: MaskPlan | None) -> Mapping[int, int]:
-        return plan.list_batches(self.block_count) if isinstance(plan, LeaderMaskPlan) else self.batches
+        return (
+            plan.list_batches(self.block_count)
+            if plan and (self._job_lane_count or isinstance(plan, LeaderMaskPlan))
+            else self.batches
+        )
 
     def predict_update(self) -> list[Cost]:
         """Include the gather of the totals and the scatter of the centers, which run for all other groups at once."""
@@ -151,9 +161,12 @@ class Workload:
 
     def count_masks(self) -> tuple[MaskPlan | None, int, int]:
         """Return the masks' plan, the objects that the job needs, and how many fit. Without a budget, all do."""
-        arguments = self.cluster, self.layout, self._block_limit, self._segment_block_count, self._job_lane_count
+        cluster, layout, block_limit, lane_count = self.cluster, self.layout, self._block_limit, self._job_lane_count
         resources = Resources(self.uplink_bytes_per_second, self.lane_count)
-        if (plan := plan_masks(*arguments, prefers_leader_masks(*arguments, resources))) is None:
+        sizes = self._segment_block_count, lane_count
+        if not (uses_leader_masks := prefers_leader_masks(cluster, layout, block_limit, *sizes, resources)):
+            block_limit = choose_masked_block_limit(cluster, layout, block_limit, lane_count)
+        if (plan := plan_masks(cluster, layout, block_limit, *sizes, uses_leader_masks)) is None:
             return None, 0, 0
         batches = self._list_batches(plan)
         pass_count = sum(plan.count_batch_objects(block_count) * count for block_count, count in batches.items())

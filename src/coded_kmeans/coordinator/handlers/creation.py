@@ -44,7 +44,7 @@ from coded_kmeans.lloyd.parameters import SEEDING_VERSION
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from coded_kmeans.planning.mask_choice import Resources, prefers_leader_masks
-from coded_kmeans.planning.masks import plan_masks
+from coded_kmeans.planning.masks import choose_masked_block_limit, plan_masks
 from coded_kmeans.planning.sizing import choose_batch_block_limit, choose_segment_block_count, count_disk_bytes
 from coded_kmeans.planning.start_memory import check_start_memory
 from coded_kmeans.planning.uplinks import find_worker_rate, limit_lane_count
@@ -149,6 +149,9 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
     )
     if uses_leader_masks and (plan := plan_masks(cluster, layout, *sizes, uses_leader_masks)):
         segment_block_count = plan.segment_block_count
+    masked_block_limit = await asyncio.to_thread(
+        choose_masked_block_limit, cluster, layout, batch_block_limit, lane_count
+    )
     return JobRecord(
         job_id=job_id,
         parameters=parameters,
@@ -158,6 +161,7 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
         segment_row_count=segment_block_count * cluster.group.block_row_count,
         batch_block_limit=batch_block_limit,
         lane_count=lane_count,
+        masked_block_limit=masked_block_limit,
         uses_leader_masks=uses_leader_masks,
         cutoff=request.cutoff,
         created_at=context.get_time(),

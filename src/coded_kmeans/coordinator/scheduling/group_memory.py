@@ -10,10 +10,7 @@ from dataclasses import dataclass
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
 from coded_kmeans.planning.engines import MINIMUM_ENGINE_ATTEMPT_BYTES
-from coded_kmeans.planning.sizing import compute_attempt_memory_limit
-
-FREE_EPOCH_COUNT = 2
-"""A new attempt leaves room for this many spare epochs, which any attempt of the group may open."""
+from coded_kmeans.planning.sizing import FREE_EPOCH_COUNT, compute_attempt_memory_limit
 
 
 @dataclass(eq=False)
