@@ -15,6 +15,7 @@ from coded_kmeans.coordinator.scheduling.attempt_state import Success
 from coded_kmeans.coordinator.scheduling.broken_links import BrokenLinks
 from coded_kmeans.coordinator.scheduling.group_memory import GroupMemory
 from coded_kmeans.errors import UnavailableError
+from coded_kmeans.planning.masks import MAXIMUM_MASKED_BATCH_FACTOR
 from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.engine import MISSING_PEER_SECONDS
 from coded_kmeans.worker.engine_supervisor import EngineSupervisor
@@ -207,8 +208,10 @@ def test_batches_follow_the_lowest_memory_budget_of_the_workers(monkeypatch):
     assert budgets == {8 * 2**30}
 
 
-def test_batches_with_stored_masks_fill_every_lane():
-    """Both passes have six batches instead of BATCH_COUNT."""
+@pytest.mark.parametrize(("size_factor", "batch_count"), [(1, 6), (MAXIMUM_MASKED_BATCH_FACTOR, 3)])
+def test_batches_with_stored_masks_fill_every_lane(monkeypatch, size_factor, batch_count):
+    """Both passes have a multiple of three batches instead of BATCH_COUNT."""
+    monkeypatch.setattr("coded_kmeans.planning.masks.MAXIMUM_MASKED_BATCH_FACTOR", size_factor)
     run = MaskedRun(dataclasses.replace(create_scenario(iteration_count=1), engine_counts=(3,)))
     assert not run.violations
-    assert (run.list_batches(True), run.list_batches(False)) == ([Success()] * 2 * 6, [])
+    assert (run.list_batches(True), run.list_batches(False)) == ([Success()] * 2 * batch_count, [])

@@ -241,7 +241,10 @@ def plan_masks(
     if uses_leader_masks:
         batch_block_limit = _limit_leader_batches(cluster, layout, block_count, batch_block_limit)
         segment_block_count = min(segment_block_count, -(-batch_block_limit // SEGMENTS_PER_LEADER_BATCH))
-    largest_size = _list_batch_sizes(block_count, segment_block_count, batch_block_limit, lane_count)[-1]
+    largest_size = max(  # Smaller segments allow fewer batches.
+        _list_batch_sizes(block_count, size, batch_block_limit, lane_count)[-1]
+        for size in range(1, segment_block_count + 1)
+    )
     mask_format = _choose_value_format(cluster, layout, largest_size)
     plan = MaskPlan(layout, mask_format, batch_block_limit, segment_block_count, lane_count)
     return _plan_leader_masks(plan, min(block_count, batch_block_limit)) if uses_leader_masks else plan
