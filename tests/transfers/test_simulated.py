@@ -8,9 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from coded_kmeans.api.outcome_consent import OutcomeConsent
+from coded_kmeans.api.records import encode_record
+from coded_kmeans.api.result_transfers import ResultTransfer
 from coded_kmeans.api.tasks import ResultTransferTask
 from coded_kmeans.coordinator.reconfiguration import transfer_driver
+from coded_kmeans.coordinator.state.job_loader import format_transfer_key
+from coded_kmeans.coordinator.state.uploads import storage_checks
 from coded_kmeans.errors import RefusedError, UnavailableError
+from coded_kmeans.metadata.interface import Entry
 from tests.outcomes.test_simulation import OUTCOME_NAMES, derive_outcomes
 from tests.simulation import recovery
 from tests.transfers.simulation import run_schedule, start_shape_changes
@@ -98,6 +103,25 @@ def test_objects_that_the_target_loses_are_transferred_again(changes):
     cluster.assert_result(job_id, "ab")
 
 
+def test_restored_version_that_no_worker_stored_does_not_replace_the_confirmed_one(changes):
+    """The store lost version 1 before any worker had it. Its objects are deleted once version 0 is in effect."""
+    cluster = changes.cluster
+    job_id = run_job(cluster)
+    changes.add_target(*SMALL_TARGET)
+    changes.wait_for_transfers()
+    snapshot, key = cluster.save_store(), format_transfer_key(job_id, "1-1")
+    confirmed = cluster.read_record(confirmed_key := format_transfer_key(job_id, "1-0"), ResultTransfer)
+    attempts = tuple(each._replace(attempt_id=each.attempt_id[::-1]) for each in confirmed.attempts)
+    value = encode_record(replace(confirmed, version=1, attempts=attempts))
+    snapshot["entries"][key] = Entry(key, value, snapshot["entries"][confirmed_key].revision)
+    cluster.restart_coordinators(cluster.empty_store)
+    changes.apply_target()
+    changes.wait_for_deletions()
+    cluster.restart_coordinators(snapshot)
+    changes.get_status()
+    cluster.assert_result(job_id, "ab")
+
+
 def test_abandoned_target_leaves_no_share(changes):
     cluster = changes.cluster
     job_id = run_job(cluster)
@@ -124,6 +148,7 @@ def test_cancelled_jobs_keep_their_iterations_and_lose_their_rows():
         changes.get_status()
         assert changes.download_results(job_id, "ab") == results
         assert cluster.get_status(unsealed_id).state == "cancelled"
+        assert storage_checks._count_admitted_bytes(cluster.coordinators[0].service._context, 0) == 0
         with pytest.raises(RefusedError, match="its rows were deleted"):
             cluster.call("admin", "retry_job", job_id)
         cluster.finish_job(cluster.create_job("ab"), "ab")

@@ -38,6 +38,7 @@ from coded_kmeans.coordinator.state.catalog import (
 )
 from coded_kmeans.coordinator.state.cluster.suspects import format_suspect_key
 from coded_kmeans.coordinator.state.job_loader import format_transfer_key
+from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging
 from coded_kmeans.coordinator.state.view import MetadataView
 from coded_kmeans.errors import UnavailableError
@@ -89,6 +90,11 @@ async def merge_cluster(context: Context, votes: Votes, reader: RecordReader, is
     return writes
 
 
+def _has_unconfirmed_transfer(progress: JobProgress, votes: Votes) -> bool:
+    """Such a record may name objects that were deleted when an earlier version took effect."""
+    return not votes.select_versions("transfer").keys() >= {each.transfer_id for each in progress.transfers}
+
+
 def list_unconfirmed_keys(view: MetadataView, records: Mapping[str, RecordBitmaps], is_outdated: bool) -> list[str]:
     """Return the keys of the jobs and tombstones that are ahead of every worker. The merge then recovers those jobs.
 
@@ -103,6 +109,8 @@ def list_unconfirmed_keys(view: MetadataView, records: Mapping[str, RecordBitmap
         has_seal = "0" in votes.select_versions("commit")
         if job_id in view.tombstones and (state_versions or has_seal) and not votes.list_versions("tombstone"):
             keys.append(TOMBSTONE_PREFIX + job_id)
+        elif progress and has_seal and is_outdated and _has_unconfirmed_transfer(progress, votes):
+            keys.append(JOB_PREFIX + job_id)
         elif progress and state_versions and (job := progress.job).state != "succeeded":
             is_ahead = job.state_version > max(state_versions) or (job.sealed_at is not None and not has_seal)
             removes_upload = not job.withdrawn_ids.isdisjoint(votes.select_versions("manifest"))
@@ -158,10 +166,10 @@ class JobMerge:
         return writes | await self._merge_stagings(job, manifests) | {JOB_PREFIX + job_id: job}
 
     async def _merge_transfers(self) -> Writes:
-        """The store keeps one that no worker holds, because no object is deleted before a quorum does."""
+        """Keep only the workers' records. A transfer that only the store has is repeated."""
         versions = self._votes.select_versions("transfer")
         records = await self._reader.fetch_records(list(versions.values()), self._votes.bitmaps)
-        return {
+        return await self._list_deletions("transfer/") | {
             format_transfer_key(self._job_id, transfer_id): decode_record(data, ResultTransfer)
             for transfer_id, data in zip(versions, records, strict=True)
         }

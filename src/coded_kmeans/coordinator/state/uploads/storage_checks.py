@@ -54,6 +54,8 @@ def _count_unvalidated_rows(records: JobRecords, group_index: int) -> int:
 def _can_store_results(records: JobRecords) -> bool:
     """Return whether the job can still run, perhaps after a retry or a seal."""
     job = records.job
+    if records.has_replaced_shape:
+        return False
     if job.state == "failed" and job.sealed_at is None:
         return not select_participants(job, records.manifests).missing_count
     if job.state == "cancelled":
