@@ -10,6 +10,7 @@ import functools
 import random
 import secrets
 import shutil
+import statistics
 import tempfile
 import time
 from collections.abc import Iterator
@@ -41,7 +42,7 @@ from coded_kmeans.net.tls import TlsNetwork
 from coded_kmeans.worker.attempt import MAXIMUM_REPORT_DELAY_SECONDS
 
 STEP_COUNT = 150
-HOLDERS = [f"holder{index}" for index in range(40)]
+HOLDERS = [f"holder{index}" for index in range(72)]
 SEGMENT_SECONDS = 0.2
 OUTPUT_KINDS: tuple[ObjectKind, ...] = ("labels", "totals", "centers", "release", "counts")
 
@@ -148,6 +149,7 @@ class MockCluster:
         self._encoding = Encoding("0" * 44, encode_mask((1 << config.group_size) - 1))
         self._job_id = secrets.token_hex(8)
         self.attempts: dict[bytes, MockAttempt] = {}
+        self.commit_durations: list[float] = []
         configs = [load_config(path, WorkerConfig) for path in directory.glob("workers/*/config.toml")]
         self._workers = {each.index: MockWorker(each, self) for each in configs}
 
@@ -192,7 +194,9 @@ class MockCluster:
             response_type: Any = upload_requests.UploadReceipt | upload_requests.ValidationPending
             response = None
             while not isinstance(response, upload_requests.UploadReceipt):
+                start_time = time.monotonic()
                 response = await client._coordinators.call(commit, response_type, fail_fast=False)
+                self.commit_durations.append(time.monotonic() - start_time)
 
     async def upload_all_rows(self) -> None:
         await asyncio.gather(*map(self._upload_rows, HOLDERS, self._data.holder_row_counts))
@@ -231,6 +235,8 @@ async def measure_job(directory: Path, options: argparse.Namespace) -> None:
                 await asyncio.sleep(3)
             with print_core_counts("Upload and validation", cluster):
                 await mocks.upload_all_rows()
+            durations = mocks.commit_durations
+            print(f"CommitUpload: median {statistics.median(durations):.1f} s, slowest {max(durations):.1f} s")
             with print_core_counts("Two passes", cluster):
                 await client.seal_job(job_id)
                 await client.wait_for_job(job_id)

@@ -22,7 +22,7 @@ from coded_kmeans.errors import UnavailableError
 from coded_kmeans.metadata.etcd_majority import MemberResponse, Message, find_majority, list_missing_reads
 from coded_kmeans.metadata.etcd_transaction import RECEIPT_REQUEST, Transaction, encode_bytes
 from coded_kmeans.metadata.interface import SUPPORTED_ETCD_RELEASES, Entry, KeyRange
-from coded_kmeans.metadata.keys import check_transaction, get_key_range
+from coded_kmeans.metadata.keys import MAXIMUM_OPERATION_COUNT, check_transaction, get_key_range
 from coded_kmeans.net.addresses import NO_ROUTES, Routes, parse_address, route_address
 
 REQUEST_TIMEOUT_SECONDS = 10.0
@@ -35,7 +35,7 @@ _MAXIMUM_RETRY_DELAY_SECONDS = 0.05
 _RANKING_INTERVAL_SECONDS = 5.0
 """How often a read goes to all members, to find the nearest ones."""
 _PAGE_ENTRY_COUNT = 4096
-_RANGE_COUNT_PER_REQUEST = 64
+_RANGE_COUNT_PER_REQUEST = MAXIMUM_OPERATION_COUNT
 _HTTP_HEADER_BYTES = 1024
 """An upper bound for the headers of a request and its response."""
 _RECENT_READ_SECONDS = 0.25

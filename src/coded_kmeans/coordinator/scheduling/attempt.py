@@ -36,7 +36,7 @@ from coded_kmeans.planning.sizing import predict_task_cost, reserves_memory
 TICK_SECONDS = 0.05
 MAXIMUM_EAGER_LEADER_COUNT = 16
 """With more leaders, a tick for every report would saturate the coordinator."""
-MAXIMUM_EAGER_GROUP_SIZE, COALESCING_SECONDS = 64, 0.02
+MAXIMUM_EAGER_GROUP_SIZE, COALESCING_SECONDS = 64, 0.05
 """The concurrent sliced attempts of a larger group collect their reports for this long before each tick."""
 BLOCKED_SECONDS = 1.25
 """Without progress for this long, an attempt is not using the links."""

@@ -115,6 +115,8 @@ class Arbiter:
         If only a quorum holds the agreed deals, every later step needs all links within it.
         """
         quorum, received = self._group.quorum, [self._received_deals[each] for each in iterate_mask(self._targets)]
+        if sum(dealers.bit_count() >= quorum for dealers in self._received_deals) < quorum:
+            return ()
         for candidates in received or [(1 << self._group.size) - 1]:
             if candidates.bit_count() >= quorum:
                 connected = find_connected_workers(
