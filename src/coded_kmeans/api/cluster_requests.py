@@ -12,7 +12,7 @@ class GetClusterStatus(Message, frozen=True):
     """Answered by ClusterStatus."""
 
     is_brief: bool = False
-    """Return only the settings, the placement, the responsive workers and the revocations. Uploads poll for these."""
+    """Return only the settings, the placement and the revocations. Uploads poll for these."""
 
 
 class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):

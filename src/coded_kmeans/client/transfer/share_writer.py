@@ -107,7 +107,7 @@ class ShareWriter:
         statuses: list[ClusterStatus] = []
 
         async def read_status() -> None:
-            statuses.append(await self._session.get_cluster_status(fail_fast=False, is_brief=True))
+            statuses.append(await self._session.get_cluster_status(fail_fast=False))
 
         status_task = self._scope.start_task(read_status())
         await self._scope.wait_until(lambda: statuses or not self._pending_writes)

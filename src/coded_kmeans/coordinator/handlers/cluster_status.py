@@ -26,7 +26,7 @@ def get_brief_status(context: Context) -> ClusterStatus:
     return ClusterStatus(
         groups=placement.groups,
         spare_workers=placement.spare_workers,
-        responsive_workers=tuple(context.registry.get_responsive_workers(cluster.worker_indexes)),
+        responsive_workers=(),
         ready_workers=(),
         cluster_id=cluster.cluster_id,
         privacy_threshold=cluster.privacy_threshold,
@@ -44,7 +44,8 @@ async def get_cluster_status(context: Context, peer: Identity, recovery: Recover
         context.view.refresh(), context.suspects.refresh(), context.catalog.read_range(SKEW_PREFIX, float)
     )
     status, placement, registry = get_brief_status(context), context.view.placement, context.registry
-    all_responsive, expiry_times = status.responsive_workers, context.view.peer_certificates.get_expiry_times()
+    all_responsive = registry.get_responsive_workers(context.cluster.worker_indexes)
+    expiry_times = context.view.peer_certificates.get_expiry_times()
     ready = list(set(all_responsive).difference(*placement.groups))  # Spares and replaced workers have no peers.
     for members in placement.groups:
         required = _get_required_peer_mask(context, members, expiry_times)
@@ -57,6 +58,7 @@ async def get_cluster_status(context: Context, peer: Identity, recovery: Recover
     group_links = inspect_links(context)
     return replace(
         status,
+        responsive_workers=tuple(all_responsive),
         ready_workers=tuple(sorted(ready)),
         quorum_margins=tuple(each.quorum_margin for each in group_links),
         certificate_expiry_times=expiry_times if peer.role == "admin" else {},
