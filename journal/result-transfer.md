@@ -66,6 +66,10 @@ per sending and per receiving group, so that it grows with the cluster. That doe
 
 ## What went wrong
 
+- The first merge kept a transfer that only the store had, since nothing is deleted on its behalf. But the objects of an unconfirmed version 1 are deleted once version 0 is in effect,
+  and a restored snapshot then made version 1 the latest. Downloads failed for good, although the right shares existed. A reconciliation now drops it. Reading found this; the random schedules had not.
+- Two requests still used the old groups of a replaced job. A repeated upload failed with an internal error if the group count had fallen, and admission kept reserving disk for the iterations of a cancelled job.
+  Sending every request to finished, failed and cancelled jobs after a change found the first.
 - The corruption campaign never ended. A worker that only receives has no array in the stage `read`, and the campaign draws until each stage and role has had an error.
 - The first negative controls had no colluder among the senders, and the audit could not build their inputs.
 

@@ -98,9 +98,9 @@ class UploadService:
         context = self._context
         required_count = progress.layout.group.minimum_sender_count + context.cluster.fault_threshold
         members = [build_mask(context.list_usable_workers(index)) for index in range(context.cluster.group_count)]
-        for segment in manifest.segments:
+        for segment in (each for each in manifest.segments if each.object_name in progress.live_objects):
             holders = context.registry.location_masks.get(segment.object_name, 0) & members[segment.group_index]
-            if holders.bit_count() < required_count and segment.object_name in progress.live_objects:
+            if holders.bit_count() < required_count:
                 raise UnavailableError(
                     f"upload {manifest.name!r} awaits a repair, or may be lost: {holders.bit_count()} connected "
                     f"workers of group {segment.group_index} hold one of its segments, and {required_count} are needed"
