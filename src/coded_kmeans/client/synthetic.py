@@ -72,14 +72,17 @@ class SyntheticData:
             expected_row_count=self.row_count if uses_masks else None,
         )
 
-    def generate_blocks(self, holder_index: int) -> Iterator[NDArray[np.float32]]:
-        """Yield a holder's rows. Each holder scales the component weights by its own exponential variates."""
+    @property
+    def block_row_count(self) -> int:
+        return max(1, BLOCK_VALUE_COUNT // self.feature_count)
+
+    def generate_blocks(self, holder_index: int, blocks: slice = slice(None)) -> Iterator[NDArray[np.float32]]:
+        """Yield those `blocks` of a holder's rows. It scales the component weights by its own exponential variates."""
         weights = np.geomspace(COMPONENT_WEIGHT_RATIO, 1, self.cluster_count)
         weights *= self._create_generator(_HOLDER_STREAM, holder_index).exponential(size=self.cluster_count)
         thresholds = weights.cumsum()[:-1] / weights.sum()
-        row_count = self.holder_row_counts[holder_index]
-        block_row_count = max(1, BLOCK_VALUE_COUNT // self.feature_count)
-        for start in range(0, row_count, block_row_count):
+        row_count, block_row_count = self.holder_row_counts[holder_index], self.block_row_count
+        for start in range(0, row_count, block_row_count)[blocks]:
             generator = self._create_generator(_BLOCK_STREAM, holder_index, start)
             components = thresholds.searchsorted(generator.random(min(block_row_count, row_count - start)))
             yield self._sample_rows(generator, components)
