@@ -85,11 +85,12 @@ class Host:
         self.record_event("upload", name=upload.name, row_count=upload.row_count, **times)
 
     def download_results(self, holder_index):
-        """Download the final iteration as a holder does. The earlier ones follow, only for verify.py."""
+        """Download the last iteration as a holder does. The earlier ones follow, only for verify.py."""
         with Client(self.profiles[holder_index]) as client:
             job_id = self.wait_for_status(client, lambda status: status.sealed_at, SEAL_POLL_SECONDS).job_id
-            client.wait_for_job(job_id)
-            for iteration in range(self.workload.iteration_count, 0, -1):
+            with contextlib.suppress(CodedKMeansError):  # A download fails unless its iteration is committed.
+                client.wait_for_job(job_id)
+            for iteration in range(self.workload.last_iteration, 0, -1):
                 started_at = time.time()
                 result = client.download(job_id, iteration=iteration)
                 self.record_event(
@@ -103,7 +104,7 @@ class Host:
                         name: compute_label_digest([each]) for name, each in result.labels_by_upload.items()
                     },
                 )
-                if result.is_final:
+                if iteration == self.workload.last_iteration:
                     time.sleep(self.arguments.download_delay_seconds)
 
     def pause_workers(self):
@@ -155,7 +156,9 @@ class Host:
                 started_at = time.time()
                 client.seal_job(job_id)
                 self.record_event("seal", started_at=started_at)
-            next(status for status in statuses if status.ended_at)
+            for status in itertools.takewhile(lambda status: not status.ended_at, statuses):
+                if workload.cancelled_after and status.committed_iteration >= workload.cancelled_after:
+                    client.cancel_job(job_id)
             self.record_event("tasks", tasks=client.list_tasks(job_id))
             self.record_event("metrics", workers=client.get_worker_metrics())
 

@@ -36,7 +36,7 @@ def compute_reference(workload):
     sources = [(upload.row_count, read_chunks(job, upload)) for upload in uploads]
     reference, iterations = Reference.create_from_uploads(job.parameters, sources, holder_count), []
     with multiprocessing.get_context("spawn").Pool() as pool:
-        for pass_index in range(workload.iteration_count + 1):
+        for pass_index in range(workload.last_iteration + 1):
             totals, digests = zip(*pool.map(functools.partial(scan_upload, job, reference), uploads, 1), strict=True)
             label_digests = {upload.name: digest for upload, digest in zip(uploads, digests, strict=True)}
             iterations.append({"centers": reference.released_quantized_centers.tolist(), "digests": label_digests})
@@ -70,7 +70,7 @@ def main():
     if not arguments.reference.exists():
         arguments.reference.write_text(json.dumps(compute_reference(workload)))
     if arguments.records:
-        iterations = json.loads(arguments.reference.read_text())
+        iterations = json.loads(arguments.reference.read_text())[: workload.last_iteration]
         mismatches = compare_downloads(workload, iterations, read_events(arguments.records))
         withheld_counts = [sum(center[0] < 0 for center in each["centers"]) for each in iterations]
         print(json.dumps({"verified": not mismatches, "mismatches": mismatches, "withheld_counts": withheld_counts}))

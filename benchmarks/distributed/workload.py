@@ -47,6 +47,12 @@ class Workload(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The job is sealed once it has all rows, and stored masks for this many passes."""
     preparation_timeout_seconds: float = 3600.0
     """From the job's creation. After it, the seal waits only for the rows."""
+    cancelled_after: int | None = None
+    """The job is cancelled once this iteration is committed. That saves the last pass, which is shorter than others."""
+
+    @property
+    def last_iteration(self):
+        return self.cancelled_after or self.iteration_count
 
     @classmethod
     def load(cls, path):
