@@ -182,3 +182,9 @@ One machine cannot answer it: its cores are the limit, and no link. A group of 2
 
 **Prediction, before the run.** For 20 million rows on 8 cores with the default budget, and an assumed 400 MB/s and 4 ms per hop, `plan` gives 93 s for a pass without masks, 63 s with them, and 1.2 s for an update.
 That is 0.62 of the link for both. Without pauses it gives 75 and 50 s.
+
+**Result.** The raw data of this run is not kept, so only these figures remain. On 20 machines, with one verified job each, whole iterations reached 0.80 of plain TCP without masks and 0.72 with them.
+**The target is missed.** Plain TCP varied from 417 to 172 MB/s during the run, so both are only indications. Each iteration left the links idle for 8 to 9 s.
+An optimistic projection gave 26 minutes for the main job without masks and 15 with them, where `plan` gave 42 and 24.
+
+A group of 20 did not show the cost of smaller batches in a group of 150. [At full size](full-size-table.md#findings), passes on four cores were slower than before engines.

@@ -64,14 +64,18 @@ def read_pauses(directory, pause_seconds):
     return [(time, time - time % pause_seconds + pause_seconds) for time in times]
 
 
-def read_workers(directory, events, pause_seconds):
-    """Return the group members by index. Each host has at most one."""
+def read_plain_rates(directory):
+    """Return the group index and the plain TCP rate of each worker."""
     groups = [json.loads("".join(read_lines(path)) or "[]") for path in directory.glob("*/network.json*")]
-    rates = {
+    return {
         each["worker_index"]: (group["group_index"], 1e6 * each["sent_megabytes_per_second"])
         for group in itertools.chain(*groups)
         for each in group["workers"]
     }
+
+
+def read_workers(directory, events, rates, pause_seconds):
+    """Return the workers of `rates` by index. Each host has at most one."""
     workers = {}
     for event in events:
         for index in rates.keys() & event.get("workers", ()) if event["kind"] == "host" else ():

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import numpy as np
 from phases import Analysis, split_phases, summarize_values
-from records import read_events, read_trace, read_workers
+from records import read_events, read_plain_rates, read_trace, read_workers
 from workload import Workload
 
 
@@ -59,9 +59,13 @@ def measure_coordinators(analysis, phase):
     ]
 
 
-def create_report(workload, directory, one_way_seconds):
+def create_report(workload, directory, one_way_seconds, capped_bytes_per_second=None):
     events = read_events(directory)
-    workers, (attempts, group_samples) = read_workers(directory, events, workload.pause_seconds), read_trace(directory)
+    attempts, group_samples = read_trace(directory)
+    group_size, indexes = attempts[0]["group"]["size"], range(workload.worker_count)
+    capped_rates = {index: (index // group_size, capped_bytes_per_second) for index in indexes}
+    rates = capped_rates if capped_bytes_per_second else read_plain_rates(directory)
+    workers = read_workers(directory, events, rates, workload.pause_seconds)
     status = max((each for each in events if each.get("sealed_at")), key=lambda each: each["time"])
     downloads = [each for each in events if each["kind"] == "download" and each["iteration"] == workload.last_iteration]
     downloaded_at = max((each["ended_at"] for each in downloads), default=status["time"])
@@ -82,7 +86,9 @@ def create_report(workload, directory, one_way_seconds):
         "unsuccessful_attempts": Counter(
             f"{each['kind']}: {each['outcome']}" for each in attempts if each["outcome"] != "success"
         ),
-        "errors": [each for each in events if "error" in (each["kind"], each.get("state"))],
+        "errors": Counter(
+            each.get("message") or each["reason"] for each in events if "error" in (each["kind"], each.get("state"))
+        ),
         "phases": [
             analysis.measure_phase(each) | {"coordinator": measure_coordinators(analysis, each)} for each in phases
         ],
@@ -120,8 +126,8 @@ def print_report(report):
     )
     for title, key, factor in (("Time, %", "time_shares", 100), ("Use", "resource_uses", 1)):
         names = dict.fromkeys(name for each in phases for name in each[key])
-        rows = [[name, *(factor * each[key].get(name, 0.0) for each in phases)] for name in names]
-        print_table([title, *(each["name"] for each in phases)], rows)
+        rows = [[each["name"], *(factor * each[key].get(name, 0.0) for name in names)] for each in phases]
+        print_table([title, *names], rows)
     keys = "name", "run_count", "slice_count", "last_leaders", "coordinator"
     header = ["Phase", "Runs", "Slices", "The last tenth of the leaders", "Coordinator: cores; delay, s"]
     print_table(header, [[each[key] for key in keys] for each in phases])
@@ -148,7 +154,7 @@ def plot_timeline(analysis, phases, path):
         each_axes.set(ylabel=label, xlim=times[[0, -1]] - origin, ylim=(0, None))
         for phase in phases:
             each_axes.axvline(phase.end - origin, color="lightgray", linewidth=0.5, zorder=0)
-    axes[0].legend(title="black: plain TCP")
+    axes[0].legend(title="black: the limit", loc="upper right")
     axes[-1].set_xlabel("seconds from the seal")
     figure.savefig(path, dpi=80)
 
@@ -158,11 +164,13 @@ def main():
     parser.add_argument("workload", type=Path)
     parser.add_argument("records", type=Path, help="a directory with each host's output directory")
     parser.add_argument("--round-trip-milliseconds", type=float, required=True, help="between idle hosts")
+    parser.add_argument("--megabytes-per-second", type=float, help="a worker's share of capped links, for plain TCP's")
     parser.add_argument("--json", type=Path, help="also write the figures to this file")
     parser.add_argument("--plot", type=Path, help="also draw a timeline to this PNG file")
     arguments = parser.parse_args()
     one_way_seconds = arguments.round_trip_milliseconds / 2e3
-    report, analysis, phases = create_report(Workload.load(arguments.workload), arguments.records, one_way_seconds)
+    workload, capped_rate = Workload.load(arguments.workload), 1e6 * (arguments.megabytes_per_second or 0)
+    report, analysis, phases = create_report(workload, arguments.records, one_way_seconds, capped_rate)
     print_report(report)
     if arguments.json:
         arguments.json.write_text(json.dumps(report, indent=1) + "\n")

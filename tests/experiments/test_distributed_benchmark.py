@@ -1,0 +1,72 @@
+"""The verification of a benchmark on separate hosts agrees with the package's reference, and finds each mismatch."""
+
+import copy
+import importlib
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from coded_kmeans.client.synthetic import SyntheticData
+from coded_kmeans.evaluation.comparison import create_reference, read_chunks
+
+DIRECTORY = Path(__file__).parents[2] / "benchmarks/distributed"
+DATA = SyntheticData(seed=1, row_count=40_000, holder_count=3, feature_count=32, cluster_count=4)
+
+
+@pytest.fixture
+def verify(monkeypatch):
+    monkeypatch.syspath_prepend(DIRECTORY)
+    monkeypatch.setattr("os.cpu_count", lambda: 2)
+    return importlib.import_module("verify")
+
+
+@pytest.fixture
+def workload(verify):
+    return verify.Workload(
+        "job", DATA, iteration_count=2, worker_count=4, paused_worker_count=0, upload_row_limit=12_000
+    )
+
+
+def read_rows(source):
+    return np.concatenate(list(source.read_chunks(5000)))
+
+
+def test_committed_workloads_load(verify):
+    names = [verify.Workload.load(path).name for path in sorted(DIRECTORY.glob("*.toml"))]
+    assert {"full-size", "sites"} <= set(names)
+
+
+def test_uploads_partition_the_rows_of_each_holder(workload):
+    uploads = workload.list_uploads()
+    assert len(uploads) > DATA.holder_count
+    assert [len(read_rows(each)) for each in uploads] == [each.row_count for each in uploads]
+    for index in range(DATA.holder_count):
+        parts = [read_rows(each) for each in uploads if each.holder_index == index]
+        np.testing.assert_array_equal(np.concatenate(parts), read_rows(DATA.get_source(index)))
+
+
+def test_only_complete_downloads_of_the_reference_pass(verify, workload):
+    job, uploads, events = workload.create_job(), workload.list_uploads(), []
+    reference = create_reference(job, uploads, DATA.holder_count)
+    for iteration in (1, 2):
+        holder_chunks = [read_chunks(job, DATA.get_source(index)) for index in range(DATA.holder_count)]
+        reference.run_iteration(*holder_chunks, is_final=iteration == 2)
+        for index in range(DATA.holder_count):
+            labels = {each.name: reference.assign(read_rows(each)) for each in uploads if each.holder_index == index}
+            events.append(
+                {
+                    "kind": "download",
+                    "holder_index": index,
+                    "iteration": iteration,
+                    "quantized_centers": reference.released_quantized_centers.tolist(),
+                    "label_digests": {name: verify.compute_label_digest([each]) for name, each in labels.items()},
+                }
+            )
+    iterations = verify.compute_reference(workload)
+    assert verify.compare_downloads(workload, iterations, events) == []
+
+    wrong_events = copy.deepcopy(events[:-1])
+    wrong_events[0]["label_digests"]["part-0-1"] = "0" * 64
+    wrong_events[4]["quantized_centers"][3][31] += 1
+    assert verify.compare_downloads(workload, iterations, wrong_events) == [(0, 1), (1, 2), (2, 2)]
