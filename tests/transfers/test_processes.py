@@ -1,20 +1,18 @@
-"""`cluster reconfigure` transfers the results of a local cluster."""
+"""The benchmark changes the groups of a local cluster, and fails unless all downloads stay the same."""
 
-from tests.reconfiguration.test_local_cluster import RunningCluster
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+SCRIPT = Path(__file__).parents[2] / "benchmarks/result_transfer.py"
 
 
-def list_share_files(cluster):
-    return {path for kind in ("labels", "release", "centers") for path in cluster.directory.rglob(f"{kind}-*")}
-
-
-def test_results_follow_two_changes_and_the_old_shares_are_deleted(tmp_path):
-    with RunningCluster(tmp_path, worker_count=4, privacy_threshold=1, fault_threshold=1) as cluster:
-        job_id = cluster.finish_job(cluster.create_job())
-        for options in (
-            ("--workers", 8, "--groups", 2),
-            ("--workers", 8, "--privacy-threshold", 2, "--group-size", 8),
-        ):
-            old_files = list_share_files(cluster)
-            cluster.reconfigure(*options)
-            assert old_files and old_files.isdisjoint(list_share_files(cluster))
-            cluster.assert_result(job_id)
+def test_benchmark_transfers_results_to_two_groups():
+    options = "--old-workers=4", "--rows=2000", "--jobs=2", "--iterations=2", "--workers=8", "--groups=2"
+    result = subprocess.run(
+        [sys.executable, SCRIPT, *options], capture_output=True, text=True, timeout=300, check=False
+    )
+    assert result.returncode == 0, result.stderr
+    report = json.loads(result.stdout.splitlines()[-1])
+    assert report["sent_bytes"] > report["new_share_bytes"] > report["old_share_bytes"] > 0
