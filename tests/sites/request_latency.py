@@ -20,10 +20,10 @@ CONTROL_SITE_COUNT = 3
 STARTS = {
     "unnamed": 'initial_centers = "centers.npy"',
     "named": 'initial_centers = "centers.npy"\nname = "nightly"',
-    "k-means++": "",
+    "k-means++": 'name = "nightly"',
     "warm": 'initial_centers_from_job = "nightly"',
 }
-"""The lines of each kind of job. A warm job needs `--run`, and a named job before it."""
+"""The lines of each kind of job. A warm job needs `--run`, and a named or k-means++ job before it."""
 START_SECONDS_SCRIPT = """
 from coded_kmeans import Client
 with Client("cluster/profiles/admin.toml") as client:
