@@ -344,11 +344,9 @@ class JobChecker:
         return model.start_from_sample(holders, release_size)
 
     def _check_results(self, final_states):
-        rows = {
-            key: quantize_values(decode_array(self._rows[key]), self._job)
-            for key in self._included
-            if key in self._rows
-        }
+        columns = {key: decode_array(self._rows[key]) for key in self._included if key in self._rows}
+        outcome_count = len(self._job.get("outcome_names", ()))
+        rows = {key: quantize_values(each[:, : -outcome_count or None], self._job) for key, each in columns.items()}
         start, first_values = rows and self._compute_start(rows, final_states), {}
         centers, flags = ([start.centers], [start.flags]) if start else ([], [])
         for download in self._downloads:
@@ -368,6 +366,14 @@ class JobChecker:
                 updated = update_centers(self._job, len(centers), rows, centers[-1], flags[-1])
                 centers, flags = [*centers, updated[0]], [*flags, updated[1]]
             self._check_centers(download, centers[iteration], flags[iteration])
+            has_statistics = bool(statistics := response.get("statistics"))
+            self._check(4, has_statistics == bool(is_final and outcome_count), "unexpected statistics", download)
+            if has_statistics and "statistics" not in first_values:
+                labels = assign_labels(np.concatenate(list(rows.values())), centers[iteration])
+                self._check_statistics(download, labels, np.concatenate(list(columns.values()))[:, -outcome_count:])
+            if has_statistics:
+                is_unchanged = first_values.setdefault("statistics", statistics) == statistics
+                self._check(4, is_unchanged, "the job has released a second draw of its noise", download)
             for key in filter(rows.__contains__, keys):
                 labels = decode_array(response["labels"][key[1]])
                 is_equal = np.array_equal(labels, assign_labels(rows[key], centers[iteration]))
@@ -377,6 +383,24 @@ class JobChecker:
             labels = assign_labels(np.concatenate(list(rows.values())), centers[-2])
             counts = np.bincount(labels, minlength=len(start.centers))
             final_states[self._job_id] = replace(start, centers=centers[-1], flags=flags[-1], counts=counts)
+
+    def _check_statistics(self, download, labels, outcomes):
+        """A count's noise exceeds `margin` with a probability below 1e-9."""
+        columns = {name: decode_array(each) for name, each in download.response["statistics"].items()}
+        margin = 22 * (1 + outcomes.shape[1]) / self._job["statistics_epsilon"]
+        sizes = np.bincount(labels, minlength=self._job["cluster_count"])
+        is_near = (columns["row_count_low"] - margin <= sizes) & (sizes <= columns["row_count_high"] + margin)
+        self._check(3, is_near.all(), f"row_count is {columns['row_count']} for sizes {sizes}", download)
+        is_large = sizes > margin
+        lowest_sizes, highest_sizes = sizes[is_large] - margin, sizes[is_large] + margin
+        for name, values in zip(self._job["outcome_names"], outcomes.T, strict=True):
+            counts, rates = np.bincount(labels, values, len(sizes))[is_large], columns[f"{name}_rate"][is_large]
+            lowest_rates = (counts - margin) / highest_sizes - 4 / lowest_sizes  # The rate is rounded down.
+            is_near = (lowest_rates <= rates) & (rates <= (counts + margin) / lowest_sizes)
+            self._check(3, is_near.all(), f"{name}_rate is {rates} for {counts} of {sizes[is_large]}", download)
+            low, high = (columns[f"{name}_rate_{end}"][is_large] for end in ("low", "high"))
+            for is_inside in (low <= counts / sizes[is_large]) & (counts / sizes[is_large] <= high):
+                self._report.counts[f"rates {'inside' if is_inside else 'outside'} their intervals"] += 1
 
     def _check_centers(self, download, centers, is_withheld):
         response, iteration = download.response, download.response["iteration"]

@@ -42,25 +42,35 @@ UPLINK_MEGABITS_PER_SECOND = 400
 SLOW_UPLINK_MEGABITS_PER_SECOND = 10
 PATCHES = ("use_engines", "speculate_on_small_uploads", "record_mask_uses", "record_attempt_kinds")
 JOB_KINDS = ("k-means++", "warm", "speculation", "warm", "file", "warm")
+OUTCOME_NAMES = ["first", "second", "third"]
 HOLD_SECONDS = (0.5, 2, 4, 7, 12, 25)
 
 
 class SiteWorkload(Workload):
     """Jobs take turns through JOB_KINDS. A warm start has the shape of the previous job, if that has succeeded."""
 
-    _source = None
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._source = None
+        for holder in self._holders:
+            with self._profiles[holder].open("a") as file:
+                print(f"allowed_outcome_names = {OUTCOME_NAMES}", file=file)
 
     def _generate_rows(self, arguments, generator, row_count):
         scales = np.float32(arguments["upper_bounds"]) / BOUNDS[1]
-        return generate_rows(generator, row_count, len(scales)) * scales
+        rows = generate_rows(generator, row_count, len(scales))
+        outcomes = [rows[:, :1] * rows[:, -1:] > 8 * index for index in range(len(arguments.get("outcome_names", ())))]
+        return np.hstack([rows * scales, *outcomes])
 
     def _draw_arguments(self, kind, generator):
         if kind == "warm" and self._source:
-            shape_keys = ("lower_bounds", "upper_bounds", "precision_bits", "cluster_count")
+            shape_keys = ("feature_names", "lower_bounds", "upper_bounds", "precision_bits", "cluster_count")
             arguments = {key: self._source.arguments[key] for key in shape_keys}
+            arguments["cluster_count"] += generator.choice([0, 0, 1, 2])
             return arguments | {"initial_centers_from_job": self._source.response["job_id"]}
         bounds = [BOUNDS[1] / generator.choice([1, 2, 16, 16, 1024]) for _ in range(generator.randint(2, 8))]
         arguments = {
+            "feature_names": [f"feature_{index}" for index in range(len(bounds))],
             "lower_bounds": [-bound for bound in bounds],
             "upper_bounds": bounds,
             "precision_bits": generator.choice(self._options.precision_bits),
@@ -80,6 +90,8 @@ class SiteWorkload(Workload):
             "minimum_release_size": generator.choice(self._options.release_sizes),
             "seed": generator.getrandbits(63),
         }
+        if outcome_names := OUTCOME_NAMES[: generator.choice([0, 1, 1, 3])]:
+            arguments |= {"outcome_names": outcome_names, "statistics_epsilon": generator.choice([1, 10])}
         if generator.random() < 0.75:
             arguments["expected_row_count"] = 2 * len(self._holders) * self._options.row_count
         cutoff_delay_seconds = generator.uniform(*self._options.cutoff_delay_range_seconds)

@@ -157,15 +157,21 @@ class StartModel:
         copied = np.where(flags[:, None], source.fallback_centers, source.centers)
         points = copied >> self._dropped_bits
         if not is_trusted and len(holders) == 1:
-            candidates = self._sample[:: -(-len(self._sample) // (2 * points.size))]
+            candidates = self._sample[:: -(-len(self._sample) // (2 * self._cluster_count * self._feature_count))]
             points[flags] = candidates[compute_distances(points, candidates).argmin(axis=1)][flags]
         distances = compute_distances(self._sample, points)
         labels = distances.argmin(axis=1)
         reseeded = [index for index, count in enumerate(source.counts) if not count and index not in labels][:4]
+        reseeded = [*range(len(points), self._cluster_count), *reseeded]
+        points, copied, flags, earlier_fallback, large_counts = (
+            np.concatenate([each, np.zeros((self._cluster_count - len(each), *each.shape[1:]), each.dtype)])
+            for each in (points, copied, flags, source.fallback_centers, source.counts * is_large)
+        )
         if reseeded:
             points[reseeded] = self._choose_seed_points(distances.min(axis=1) * ~flags[labels], len(reseeded))
-        perturbed = self._perturb_points(points, source.counts * is_large)
-        fallback = np.where((is_large & ~flags)[:, None], copied, source.fallback_centers if is_trusted else perturbed)
+        perturbed = self._perturb_points(points, large_counts)
+        is_kept = (large_counts > 0) & ~flags
+        fallback = np.where(is_kept[:, None], copied, earlier_fallback if is_trusted else perturbed)
         fallback[reseeded], flags[reseeded] = perturbed[reseeded], True
         centers = np.where(flags[:, None], fallback, copied)
         flags |= has_new_holder or release_size > source.release_size

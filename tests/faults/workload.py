@@ -405,6 +405,7 @@ def encode_result(result):
         "withheld_clusters": list(result.withheld_clusters),
         "nan_counts": np.isnan(result.cluster_centers_).sum(axis=1).tolist(),
         "labels": {name: encode_array(labels) for name, labels in result.labels_by_upload.items()},
+        "statistics": {name: encode_array(column) for name, column in (result.cluster_statistics or {}).items()},
     }
 
 
