@@ -33,9 +33,32 @@ Cores per coordinator with `--run-seconds 10`. Old and new ran at the same time,
 The passes took 56 to 58 s with both versions. The group leases were spread evenly, judging by the equal loads. The etcd member that answers used 0.2 to 0.3 core,
 even when idle, because each coordinator reads the version 20 times a second.
 
-With more free cores, the old version's coordinators both reached 0.97 core during the validations, of which each group runs up to 8. The new version's
-reached 0.72 in one run under more load, so that is not shown to be solved. On machines half as fast, three groups per coordinator are
-predicted to be near the limit in the passes too.
+## Uploads
+
+In the [full-size run](full-size-table.md), both coordinators used 0.93 core during 72 uploads to only 300 workers, and one `CommitUpload` got no response for 60 s.
+The mock holders had omitted two requests of real ones: each upload asks every coordinator for the cluster's status once a second, and one of them before each segment, to learn of revocations.
+With those requests, the profile of the uploads was different.
+
+| Part | Share before | Change | Share after |
+|---|--:|---|--:|
+| The cluster's status. It inspects every link and clock, and listed all certificates once per group. | 45% | Uploads ask for a brief one, with the settings, the placement and the revocations. It needs one read of the store instead of three. | 2%, and less since it omits the responsive workers |
+| Ticks of attempts, once the status was cheap. Each report woke its attempt, and the search for dealers ran before a quorum had reported. | 22% | In a group above 64 workers, a sliced attempt collects reports for 50 ms. The search waits for a quorum. | 9% |
+| The bitmap of all workers, built for each record that is sent to one | 4% | It is cached. | |
+
+One run each, on four cores of a busy machine, with `py-spy` attached:
+
+| Version | Uploads | Upload and validation, s | Cores per coordinator | Two passes, s | Cores per coordinator |
+|---|--:|--:|--:|--:|--:|
+| With the full status | 40 | 139 | 0.91 | | |
+| With the brief one | 40 | 88 | 0.85 | 36 | 0.78 |
+| With all three changes | 72 | 91 | 0.90 | 38 | 0.70 |
+
+The mock holders and workers are a closed loop, and finish 4.5 times as fast as the real ones did, so the coordinators stay busy. In the last run the mocks' own process used 0.92 core.
+What remains is spread out: receiving 28%, requests 14%, the periodic scans 15%, and the requests to etcd 12%.
+
+The slowest `CommitUpload` of the last run took 22 s, and the median 1.6 s. I found no starvation in the code. The response with the receipt needs up to a dozen refreshes of the view in a row,
+and a saturated event loop makes each take seconds. Submissions and acknowledgements are also serial, because each is conditional on the job's revision.
+That is the next limit. It would need one transaction for several uploads.
 
 ## Not tried
 

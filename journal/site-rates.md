@@ -72,6 +72,45 @@ My explanation, not traced: without slack each step waits for the longest queue 
 
 The earlier code had similar ratios, at 50 Mbit/s and without `--slice-factor`: 0.95 with the slow site, and 0.77 with the site down. Steps are short at this size, so these runs do not show the model's gain.
 
+## Where the time goes with S paused
+
+`python -m tests.sites.step_trace` attributes each step of each run to the reply that completed its quorum. These are single runs with 20 workers, S = 3, 30 ms, 25 Mbit/s, leader masks,
+500,000 rows of 4 features and 8 clusters, on 7 idle cores each. 37 runs were in flight in both.
+
+| | No fault | S paused, every 5 s |
+|---|--:|--:|
+| From the seal, s | 65 | 94 |
+| First pass: half of the largest batch's runs had finished; 90%; the last, s | 32; 36; 36 | 39; 47; 47 |
+| The update, s | 6 | 11 |
+| Seconds of all runs | 1,718 | 2,376 |
+| The last dealing or reply is in transit | 1,666 | 1,490 |
+| The leader is paused | | 389 |
+| A follower that has resumed is needed, and catches up | | 489 |
+| Followers and leaders compute | 51 | 8 |
+
+So the workers wait for the network, and for four reasons.
+
+1. **Paused leaders** stop 15% of the runs. The run whose leader was paused most often ends the pass, so the tail grows from 5 to 8 s.
+2. **Each rotation restarts the steps in flight,** because a resumed worker must replace each newly paused one.
+3. **A site with a paused worker fills half its uplink,** and the full sites set the rate of all. With 3 of 20 paused, that alone limits the rate to 0.85. With 23 of 150 it is about 0.88.
+4. **Without slack, any burst delays every run.** In a job with 64 clusters at 12 Mbit/s, one step dealt 2.25 MB, which is 1.5 s of an uplink, and half of the steps dealt under 50 kB.
+   The median reply to those took 0.04 to 0.15 s, and the last one typically 0.2 to 0.7 s, and up to 1.5 s. The uplinks were 55% used in those parts of the pass.
+
+The fourth is mostly an effect of the small scale. Here one worker can fill its site's uplink. In the main job 30 share it, and the largest step is predicted to take 0.1 s of it.
+
+| Trial | Seconds with S paused | Without a fault |
+|---|--:|--:|
+| CUBIC and a queue of 100 ms; 200,000 rows without masks, 5 or 6 idle cores | 78 | 56 |
+| A queue of 1 s | 79 | 60 |
+| BBR | 87 | 58 |
+| Replies overtake dealings, with a `TCP_NOTSENT_LOWAT` of 4 KiB; 12 Mbit/s, 16 runs in flight | 169, against 165 | |
+| The same with leader masks, and 34 runs | 151, against 150 | |
+
+**Wrong guesses:** that retransmission timeouts, or replies behind their own sender's dealings, were the cause. A burst that is not dropped waits in the router, and so does everything behind it.
+Pacing each connection would keep that queue empty, but the burst's frames would then block their connections for longer.
+
+Not built: handing a run to another leader at its current step would shorten 1, but leader masks belong to one leader. Equal steps would remove 4, with more frames, and frames are what limits [the full-size job](full-size-table.md).
+
 ## The default fault threshold
 
 S = 23 covers a site and 8 pauses. If 15 of the other 270 workers pause at random, a given group stalls in 30% of the periods. S = 30 never stalls.

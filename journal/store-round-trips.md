@@ -20,30 +20,46 @@ A member whose memory is rolled back could make a read stale while another lags.
 
 A store with one endpoint has no majority to compare, and still reads through the leader.
 
+## Transactions that can be repeated
+
+A transaction was sent only once, so a read through the leader first had to show that the member was alive. That read took 2 R of 5.
+It can be omitted if a second copy is harmless. I had expected that to need a key per transaction, and a lease that ends delayed copies. It needs neither.
+A transaction writes its outcome to one of 4,096 keys, and runs only if that key's revision is at most one that the store had before the first copy. Revisions only grow, so the condition never holds again.
+If another transaction has written the key first, the key's history shows which one was first. No copy is sent once a read has found the store replaced or rolled back.
+
+Without a read in the last 0.25 s, the read through the leader remains. A coordinator reads 20 times a second.
+
+## The rest of a creation
+
+A trace of the real commands found the 2 s that the simulation lacks.
+
+| Part | Seconds | Change |
+|---|--:|---|
+| The session's fence: two transactions and their copies | 0.94 | It runs in advance while every worker is up, because it then marks none as unverified. The other coordinators' first fences also conflicted with the first upload's acknowledgement, for 1.2 s. |
+| A second request, only to print the job's name | 0.43 | The response to the creation has it. |
+| The handshakes with the workers, the revision, a second status and a third | 0.75 | They overlap, or are omitted. The groups get their centers concurrently. |
+| The interpreter's last garbage collections | 0.10 | `gc.freeze` at exit |
+| Building the circuits, from which the batch size follows | 0.48 | None. It recurs only for other parameters. |
+| Imports | 0.4 | None |
+
 ## Rejected
 
 | Option | Reason |
 |---|---|
 | A copy of the store in each coordinator, fed by a watch | A watch follows one member, which may be the divergent one. |
-| Skip the read before a transaction if another is recent | A member that has just stopped would make the outcome unknown. |
-| Send an idempotent transaction to a majority | It would take 2 to 3 R instead of 3 to 5. It needs a receipt key per transaction, and a lease that ends delayed copies. Not built; it is the next gain. |
-| Fence a session before its first change | It would mark absent workers as unverified without need. |
+| Send every transaction to a majority at once | It doubles the writes, and saves nothing over one copy and a confirming read. |
+| Send it to the leader | 2 R instead of 3 from a follower's site. But the leader need not have been in the latest read's majority, so it may be the divergent member. |
+| Dial the workers before the first status | It saves 1 R of a creation, but contacts the workers of a cluster that differs from the client's file. |
 
 ## Measurements
 
-`tests/simulation/test_round_trips.py` limits these counts. They include the client's and the workers' round trips, with 1 R per read and 5 R per transaction.
+`tests/simulation/test_round_trips.py` limits these counts. They include the client's and the workers' round trips, with 1 R per read.
 
-| First creation of a session | Later creation | With a name | Status by name | Upload | Seal | Download |
-|--:|--:|--:|--:|--:|--:|--:|
-| 42 | 32 | 54 | 10 | 135 | 42 | 16 |
-
-About half of a creation is its transactions: its own, the record of what a response has shown, and two fences for a session's first change or a name. About 65 R of an upload are the hops of its validation.
-
-`python -m tests.sites.request_latency --sites 5 --workers-per-site 1 --threshold 1`, on two cores of a busy machine, one run each. Every time includes about 0.5 s for the start of the command.
-
-| Seconds | First creation | Later creation | Status | Upload | Cancellation |
+| Cumulative change | First creation of a session | Later creation | With a name | Status by name | Upload |
 |---|--:|--:|--:|--:|--:|
-| Before | 28.3 | 19.6 | 8.5 to 8.7 | 46.6 to 50.2 | 19.7 to 20.0 |
-| After | 6.7 | 4.6 | 2.3 to 2.4 | 16.3 to 18.0 | 5.3 to 5.4 |
+| Reads from a majority, and 5 R per transaction | 42 | 32 | 54 | 10 | 135 |
+| 3 R per transaction, and the client's overlapping requests | 31 | 24 | 39 | 9 | 132 |
+| Fences in advance, no second status, and one refresh less per query | 23 | 20 | 38 | 8 | 111 |
 
-A read took 85 ms, and a transaction 0.32 s beside the leader and 0.45 to 0.52 s elsewhere. A health check is one read.
+A name costs two further fences, which keep a delayed request from undoing the creation. About 65 R of an upload are the hops of its validation.
+

@@ -6,6 +6,7 @@ from unittest import mock
 from coded_kmeans.api.tasks import PerturbTask, ReseedTask, SeedTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.handlers.requests import RequestHandler
+from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Generation
 from coded_kmeans.planning.programs import build_program
 from tests.simulation.metadata import SimulatedStore
 from tests.simulation.network import Fabric
@@ -55,16 +56,32 @@ def test_round_trips_of_a_job():
 
     counts = {}
     with start_distant_cluster() as (cluster, requests):
-        count_round_trips("first creation", 46, cluster.create_job, "")
-        count_round_trips("creation", 36, cluster.create_job, "")
+        count_round_trips("first creation", 26, cluster.create_job, "")
+        count_round_trips("creation", 24, cluster.create_job, "")
         assert len({index for index, name in requests if name == "CreateJob"}) == 1
-        job_id = count_round_trips("creation with a name", 60, cluster.create_job, "", 2, name="nightly")
-        count_round_trips("status", 12, cluster.get_status, "latest")
-        count_round_trips("upload", 150, cluster.upload_rows, "latest", "a")
+        job_id = count_round_trips("creation with a name", 42, cluster.create_job, "", 2, name="nightly")
+        count_round_trips("status", 10, cluster.get_status, "latest")
+        count_round_trips("upload", 122, cluster.upload_rows, "latest", "a")
         count_round_trips("seal", 47, cluster.call, "admin", "seal_job", job_id)
         count_round_trips("two iterations", 320, cluster.call, "admin", "wait_for_job", job_id)
         count_round_trips("download", 19, cluster.call, "a", "download", job_id)
     assert all(count <= limit for count, limit in counts.values()), str(counts)
+
+
+def test_sessions_are_fenced_in_advance_only_while_every_worker_is_up():
+    with start_recovery_cluster(group_size=5) as cluster:
+        cluster.advance_time(5)
+        number = cluster.read_record(GENERATION_KEY, Generation).number
+        with cluster.stop_machines(cluster.workers[:1]):
+            with cluster.stop_machines(cluster.coordinators):
+                cluster.advance_time(6)
+            cluster.advance_time(10)
+            assert cluster.read_record(GENERATION_KEY, Generation).number == number
+        cluster.advance_time(20)
+        generation = cluster.read_record(GENERATION_KEY, Generation)
+        assert (generation.number, generation.unverified_workers) == (number + 2, ())
+        cluster.create_job("")
+        assert cluster.read_record(GENERATION_KEY, Generation) == generation
 
 
 def test_hops_of_the_start():
