@@ -80,6 +80,7 @@ def run_benchmark(arguments, directory):
         cluster.wait_until_ready(180)
         job = arguments.rows, 32, 64, arguments.iterations, int(arguments.stored_masks), arguments.seed
         report = cluster.run_timed_job(job, observe_timed_window(cluster, arguments, window), 900)
+    window["core_microseconds_per_row_pass"] = 1e6 * report["core_seconds_per_row_pass"]
     text = json.dumps({key: report[key] for key in REPORTED_KEYS if key in report} | window)
     print(json.dumps(json.loads(text, parse_float=lambda value: round(float(value), 1))))
 
