@@ -10,6 +10,7 @@ import fcntl
 import itertools
 import logging
 import os
+import select
 import socket
 import struct
 import sys
@@ -37,6 +38,8 @@ IO_THREAD_COUNT = 2
 SMALL_HOP_BYTES = 512 * 2**10
 """Waking an I/O thread costs more than a small frame does, so the event loop's thread moves hops below this size."""
 MINIMUM_CORE_COUNT_FOR_IO_THREADS = 1.5
+MINIMUM_POLL_SECONDS = 0.001
+"""The resolution of the event loop's timers."""
 MAXIMUM_UNDELIVERED_BYTES = 16 * 2**20
 """The I/O threads pause while more than this waits for the event loop."""
 TCP_BYTE_COUNTERS = struct.Struct("24xI92xQQ8xI")
@@ -60,6 +63,14 @@ def set_core_count(core_count: float) -> None:
     """
     global _small_hop_bytes
     _small_hop_bytes = SMALL_HOP_BYTES if core_count >= MINIMUM_CORE_COUNT_FOR_IO_THREADS else sys.maxsize
+
+
+def set_poll_interval(get_seconds: Callable[[], float]) -> None:
+    """Once all of the running loop's connections are drained, read them next `get_seconds()` after the last wakeup.
+
+    The loop must have a connection. It then handles several frames per wakeup, with warm caches.
+    """
+    _dispatchers[asyncio.get_running_loop()].get_poll_seconds = get_seconds
 
 
 def _ignore_frame(header: bytes, payload: Buffer) -> None:
@@ -157,8 +168,26 @@ class _Dispatcher:
         self.engine = Engine(IO_THREAD_COUNT, MAXIMUM_UNDELIVERED_BYTES, _small_hop_bytes)
         self.connections: dict[int, TlsConnection] = {}
         self._loop, self._is_flush_scheduled = loop, False
+        self.get_poll_seconds: Callable[[], float] = lambda: 0.0
+        self._wakeup_time: float | None = None
+        """Of the first poll since the connections were last drained."""
+        self._poller = select.poll()
+        self._poller.register(self.engine.fileno(), select.POLLIN)
         loop.add_reader(self.engine.fileno(), self._deliver_events)
         _dispatchers[loop] = self
+
+    def _delay_next_poll(self, seconds: float) -> None:
+        now = self._loop.time()
+        wakeup_time = self._wakeup_time = self._wakeup_time or now
+        if self.connections and not self._poller.poll(0):
+            self._wakeup_time = None
+            if now < wakeup_time + seconds:
+                self._loop.remove_reader(self.engine.fileno())
+                self._loop.call_later(wakeup_time + seconds - now, self._resume_polling)
+
+    def _resume_polling(self) -> None:
+        if self.connections:
+            self._loop.add_reader(self.engine.fileno(), self._deliver_events)
 
     def schedule_flush(self) -> None:
         """One wakeup serves all frames of one loop iteration. In a virtual machine it costs more than a frame."""
@@ -182,6 +211,8 @@ class _Dispatcher:
             events = self.engine.take_events()
         except MemoryError:  # Frames are lost, and a connection must not continue after a gap.
             events = [(stream_id, b"no memory for received frames", None) for stream_id in self.connections]
+        if (poll_seconds := self.get_poll_seconds()) >= MINIMUM_POLL_SECONDS:
+            self._delay_next_poll(poll_seconds)
         for stream_id, header, payload in events:
             if (connection := self.connections.get(stream_id)) is None:
                 continue

@@ -48,7 +48,7 @@ class Engine:
         on_connected: Callable[[], None] = lambda: None,
     ) -> None:
         self._cluster, self._worker_index, self._network = cluster, worker_index, network
-        self._router, self._stages, self._step_order = router, stages, StepOrder()
+        self._router, self._stages, self.step_order = router, stages, StepOrder()
         self._meshes = {0: Mesh(network, worker_index, cluster.worker_addresses, router.route_frame, on_connected)}
         self._member_times = defaultdict[int, dict[int, float]](dict)
         """By lane and worker index, when that worker was last a member of an attempt."""
@@ -91,7 +91,7 @@ class Engine:
             mesh.maintain(plan.workers)
         group, keys = self._cluster.get_group(plan.surplus_count), self._router.keys
         self._router.add_attempt(
-            WorkerAttempt(plan, group, position, mesh, keys, store, notify, self._stages, self._step_order)
+            WorkerAttempt(plan, group, position, mesh, keys, store, notify, self._stages, self.step_order)
         )
 
     def add_decision(self, message: Decided) -> None:

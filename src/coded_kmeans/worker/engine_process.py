@@ -19,7 +19,7 @@ from typing import cast
 import msgspec
 
 from coded_kmeans.api.config import WorkerConfig
-from coded_kmeans.net.connection import set_core_count
+from coded_kmeans.net.connection import set_core_count, set_poll_interval
 from coded_kmeans.net.interface import Connection, Identity, LaneSocket
 from coded_kmeans.net.tls import TlsNetwork
 from coded_kmeans.service.process import run_service
@@ -98,6 +98,7 @@ async def _serve_worker(network: TlsNetwork, message_socket: socket.socket, desc
     service = EngineService(network, connection, lambda: ProcessUsage(time.process_time(), read_resident_bytes()))
     if await service.start():
         engine, budget_bytes = service.engine, service.cluster.worker_memory_budget_bytes
+        set_poll_interval(service.get_poll_seconds)
         asyncio.get_running_loop().add_reader(descriptor_socket.fileno(), _receive_socket, descriptor_socket, engine)
         async with asyncio.TaskGroup() as tasks:
             heap_task = tasks.create_task(

@@ -31,7 +31,15 @@ from coded_kmeans.worker.engine_store import RemoteStore, StoreClient
 from coded_kmeans.worker.pair_keys import PairKeys
 from coded_kmeans.worker.router import FrameRouter
 
+POLL_STEP_FRACTION = 0.08
+"""Of the time between a run's steps, for which an idle engine lets frames accumulate (journal/cycles-per-byte.md)."""
+
 _decoder: msgspec.msgpack.Decoder[EngineCommand] = msgspec.msgpack.Decoder(EngineCommand)
+
+
+def compute_poll_seconds(steps_per_run: float, cpu_seconds: float) -> float:
+    """Both arguments are of the last STATUS_SECONDS. A busy engine finds several frames per poll without a delay."""
+    return POLL_STEP_FRACTION * max(STATUS_SECONDS - cpu_seconds, 0.0) / steps_per_run
 
 
 class EngineService:
@@ -47,7 +55,11 @@ class EngineService:
         self._store = StoreClient(connection)
         self._stages: defaultdict[str, StageMetrics] = defaultdict(StageMetrics)
         self._has_started = asyncio.Event()
-        self.other_resident_bytes = 0
+        self.other_resident_bytes, self._poll_seconds = 0, 0.0
+
+    def get_poll_seconds(self) -> float:
+        """Return the interval at which to read the connections. Objects from the worker process are never delayed."""
+        return 0.0 if self._store.has_pending_calls else self._poll_seconds
 
     async def start(self) -> bool:
         """Wait for the configuration and the revocations. Return False if the connection has closed."""
@@ -60,6 +72,7 @@ class EngineService:
         while not self._connection.is_closed:
             usage, attempts = self._measure_usage(), self.engine.poll_attempts(self.router.attempts)
             increments = self.engine.sent_bytes - sent_bytes, usage.cpu_seconds - cpu_seconds
+            self._poll_seconds = compute_poll_seconds(self.engine.step_order.poll_steps_per_run(), increments[1])
             links = self.engine.sample_links(), self.engine.poll_missing_peers()
             self._send_event(EngineStatus(attempts, self._stages, *increments, usage.resident_bytes, *links))
             sent_bytes, cpu_seconds = self.engine.sent_bytes, usage.cpu_seconds

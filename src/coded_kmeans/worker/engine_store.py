@@ -27,6 +27,10 @@ class StoreClient:
         self._connection, self._call_ids = connection, itertools.count()
         self._calls: dict[int, _PendingCall] = {}
 
+    @property
+    def has_pending_calls(self) -> bool:
+        return bool(self._calls)
+
     def handle_response(self, message: ObjectContent | StoreResult, payload: Buffer) -> None:
         if (call := self._calls.get(message.call_id)) is None or call.result.done():
             return

@@ -16,9 +16,21 @@ TOLERATED_FRAME_COUNT = 64
 
 class StepOrder:
     def __init__(self) -> None:
-        self.frame_count = 0
+        self.frame_count = self._window_start = self._window_run_count = 0
         self.heaps: list[list[tuple[int, int]]] = []
         """For each attempt, the rank and the id of its runs that have work."""
+
+    def record_frame(self, previous_frame_count: int) -> int:
+        """Return the `frame_count` of a leader's new frame. The argument is that of its run's previous frame, or 0."""
+        self._window_run_count += previous_frame_count <= self._window_start
+        self.frame_count += 1
+        return self.frame_count
+
+    def poll_steps_per_run(self) -> float:
+        """Return the mean frames of the runs that had any since the previous call, or infinity without such a run."""
+        frame_count, run_count = self.frame_count - self._window_start, self._window_run_count
+        self._window_start, self._window_run_count = self.frame_count, 0
+        return frame_count / run_count if run_count else math.inf
 
     @staticmethod
     def compute_rank(frame_count: int, missed_step_count: int) -> int:

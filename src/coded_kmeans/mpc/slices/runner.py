@@ -222,8 +222,7 @@ class _Runner:
         if flags != REPLY:
             if run_id % self._size == sender:
                 self._frame_counts[flags] += 1
-                order = self._session.step_order
-                order.frame_count = self._arrivals[run_id] = order.frame_count + 1
+                self._arrivals[run_id] = self._session.step_order.record_frame(self._arrivals[run_id])
                 if flags & SHARES:
                     payload = unpack_words(payload, self._saved_dealing_bytes[step])
                 (follower := self._get_follower(run_id)).record_frame(step, flags, payload)

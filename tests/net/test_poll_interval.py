@@ -1,0 +1,58 @@
+"""The interval at which an engine reads its connections."""
+
+import asyncio
+import math
+import os
+
+import pytest
+
+from coded_kmeans.mpc.runtime.step_order import StepOrder
+from coded_kmeans.net.connection import set_poll_interval
+from coded_kmeans.worker.engine_messages import STATUS_SECONDS
+from coded_kmeans.worker.engine_service import POLL_STEP_FRACTION, compute_poll_seconds
+
+
+def test_frames_wait_for_the_next_poll_and_arrive_in_order(harness):
+    @harness.run_test
+    async def _():
+        client, server = map(harness.start_endpoint, await harness.connect_pair())
+        loop, frames = asyncio.get_running_loop(), [(b"first", b""), (b"second", b"payload"), (b"third", b"")]
+        set_poll_interval(lambda: 0.5)
+        start_time = loop.time()
+        client.connection.send(*frames[0])
+        await harness.wait_until(lambda: server.frames)
+        for frame in frames[1:]:
+            client.connection.send(*frame)
+        await harness.wait_until(lambda: len(server.frames) > 1)
+        assert loop.time() > start_time + 0.45
+        await harness.wait_until(lambda: server.frames == frames)
+
+
+def test_large_frames_and_the_end_of_a_connection_arrive_despite_an_interval(harness, core_count):
+    @harness.run_test
+    async def _():
+        client, server = map(harness.start_endpoint, await harness.connect_pair())
+        set_poll_interval(lambda: 0.01)
+        client.connection.send(b"header", payload := os.urandom(9_000_001))
+        await harness.wait_until(lambda: server.frames == [(b"header", payload)])
+        client.connection.close()
+        await harness.wait_until(lambda: server.close_count == 1)
+
+
+def test_steps_are_counted_only_for_the_runs_that_advance():
+    order, arrivals = StepOrder(), [0] * 10
+
+    def poll_after_frames(run_ids):
+        for run_id in run_ids:
+            arrivals[run_id] = order.record_frame(arrivals[run_id])
+        return order.poll_steps_per_run()
+
+    assert [poll_after_frames(each) for each in (range(10), [9] * 5, [], [0, 9, 0, 0])] == [1, 5, math.inf, 2]
+
+
+@pytest.mark.parametrize(
+    ("steps_per_run", "busy_fraction", "step_fraction"), [(1, 0, 1), (5, 0.5, 0.5), (1, 1.2, 0), (math.inf, 0, 0)]
+)
+def test_interval_is_a_fraction_of_a_step_that_shrinks_with_the_load(steps_per_run, busy_fraction, step_fraction):
+    expected = step_fraction * POLL_STEP_FRACTION * STATUS_SECONDS / steps_per_run
+    assert compute_poll_seconds(steps_per_run, busy_fraction * STATUS_SECONDS) == pytest.approx(expected)
