@@ -1,7 +1,6 @@
 """The interval at which an engine reads its connections."""
 
 import asyncio
-import math
 import os
 
 import pytest
@@ -45,14 +44,15 @@ def test_steps_are_counted_only_for_the_runs_that_advance():
     def poll_after_frames(run_ids):
         for run_id in run_ids:
             arrivals[run_id] = order.record_frame(arrivals[run_id])
-        return order.poll_steps_per_run()
+        return order.poll_frame_counts()
 
-    assert [poll_after_frames(each) for each in (range(10), [9] * 5, [], [0, 9, 0, 0])] == [1, 5, math.inf, 2]
+    assert list(map(poll_after_frames, (range(10), [9] * 5, [], [0, 9, 0, 0]))) == [(10, 10), (5, 1), (0, 0), (4, 2)]
 
 
 @pytest.mark.parametrize(
-    ("steps_per_run", "busy_fraction", "step_fraction"), [(1, 0, 1), (5, 0.5, 0.5), (1, 1.2, 0), (math.inf, 0, 0)]
+    ("frame_count", "run_count", "busy_fraction", "expected_fraction"),
+    [(100, 100, 0, 1), (500, 100, 0.5, 0.1), (100, 100, 1.2, 0), (20, 20, 0, 0), (0, 0, 0, 0)],
 )
-def test_interval_is_a_fraction_of_a_step_that_shrinks_with_the_load(steps_per_run, busy_fraction, step_fraction):
-    expected = step_fraction * POLL_STEP_FRACTION * STATUS_SECONDS / steps_per_run
-    assert compute_poll_seconds(steps_per_run, busy_fraction * STATUS_SECONDS) == pytest.approx(expected)
+def test_interval_is_a_fraction_of_a_step_of_many_runs(frame_count, run_count, busy_fraction, expected_fraction):
+    seconds = compute_poll_seconds(frame_count, run_count, busy_fraction * STATUS_SECONDS)
+    assert seconds == pytest.approx(expected_fraction * POLL_STEP_FRACTION * STATUS_SECONDS)

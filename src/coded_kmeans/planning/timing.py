@@ -22,7 +22,7 @@ NETWORK_FRAME_BYTES = 2**15
 """Outside the worker's process, a frame costs as much CPU time as this many further bytes."""
 IDLE_CPU_FRACTION = 0.45
 """The local work at both ends together, relative to a worker's CPU time for one attempt."""
-PAUSE_SLOWDOWN = 1.0
+PAUSE_SLOWDOWN = 0.5
 """The relative extra time while S members of a group are paused. It is proportional to the square of their number."""
 RUNS_PER_WORKER = 2.4
 """The runs that each worker leads in the middle of a pass, on average."""

@@ -33,13 +33,17 @@ from coded_kmeans.worker.router import FrameRouter
 
 POLL_STEP_FRACTION = 0.08
 """Of the time between a run's steps, for which an idle engine lets frames accumulate (journal/cycles-per-byte.md)."""
+MINIMUM_POLLED_RUN_COUNT = 32
+"""With fewer advancing runs, too few frames accumulate in that time to save CPU time."""
 
 _decoder: msgspec.msgpack.Decoder[EngineCommand] = msgspec.msgpack.Decoder(EngineCommand)
 
 
-def compute_poll_seconds(steps_per_run: float, cpu_seconds: float) -> float:
-    """Both arguments are of the last STATUS_SECONDS. A busy engine finds several frames per poll without a delay."""
-    return POLL_STEP_FRACTION * max(STATUS_SECONDS - cpu_seconds, 0.0) / steps_per_run
+def compute_poll_seconds(frame_count: int, run_count: int, cpu_seconds: float) -> float:
+    """All arguments are of the last STATUS_SECONDS. A busy engine finds several frames per poll without a delay."""
+    if run_count < MINIMUM_POLLED_RUN_COUNT:
+        return 0.0
+    return POLL_STEP_FRACTION * max(STATUS_SECONDS - cpu_seconds, 0.0) * run_count / frame_count
 
 
 class EngineService:
@@ -72,7 +76,7 @@ class EngineService:
         while not self._connection.is_closed:
             usage, attempts = self._measure_usage(), self.engine.poll_attempts(self.router.attempts)
             increments = self.engine.sent_bytes - sent_bytes, usage.cpu_seconds - cpu_seconds
-            self._poll_seconds = compute_poll_seconds(self.engine.step_order.poll_steps_per_run(), increments[1])
+            self._poll_seconds = compute_poll_seconds(*self.engine.step_order.poll_frame_counts(), increments[1])
             links = self.engine.sample_links(), self.engine.poll_missing_peers()
             self._send_event(EngineStatus(attempts, self._stages, *increments, usage.resident_bytes, *links))
             sent_bytes, cpu_seconds = self.engine.sent_bytes, usage.cpu_seconds

@@ -66,16 +66,16 @@ class MachineOptions:
     ] = None
     worker_core_seconds_per_gigabyte: Annotated[
         float, typer.Option(min=0, max=1e6, help="The worker's CPU time per GB that it sends.")
-    ] = 5.3
+    ] = 4.1
     network_core_seconds_per_gigabyte: Annotated[
         float, typer.Option(min=0, max=1e6, help="The host's further CPU time per GB, such as that of a tunnel.")
     ] = 6.75
     loop_seconds_per_gigabyte: Annotated[
         float, typer.Option(min=0, max=1e6, help="The part of the worker's time per GB that its event loops use.")
-    ] = 1.95
+    ] = 3.0
     loop_microseconds_per_frame: Annotated[
         float, typer.Option(min=0, max=1e6, help="The event loop's further CPU time per frame that it sends.")
-    ] = 120.0
+    ] = 450.0
 
     def create_machine(self, budget_bytes: int) -> "Machine":
         from coded_kmeans.planning.engines import choose_engine_count

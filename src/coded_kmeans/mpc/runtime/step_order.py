@@ -26,11 +26,11 @@ class StepOrder:
         self.frame_count += 1
         return self.frame_count
 
-    def poll_steps_per_run(self) -> float:
-        """Return the mean frames of the runs that had any since the previous call, or infinity without such a run."""
+    def poll_frame_counts(self) -> tuple[int, int]:
+        """Return the number of leaders' frames since the previous call, and of the runs that they belong to."""
         frame_count, run_count = self.frame_count - self._window_start, self._window_run_count
         self._window_start, self._window_run_count = self.frame_count, 0
-        return frame_count / run_count if run_count else math.inf
+        return frame_count, run_count
 
     @staticmethod
     def compute_rank(frame_count: int, missed_step_count: int) -> int:
