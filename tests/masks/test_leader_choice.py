@@ -132,6 +132,18 @@ def test_main_job_fills_its_objects(block_limit, random):
     assert used_count <= prepared_count <= 21 * 36, "the rows fill 35.1 objects per pass"
 
 
+@pytest.mark.parametrize(
+    ("size", "row_count", "block_limit", "batch_count"),
+    [(20, 36_000, 40_000, 1), (20, 200_000, 40_000, 2), (20, 2_000_000, 40_000, 8), (150, 30_000_000, 200_000, 2)],
+)
+def test_pass_has_enough_batches_to_fill_the_uplinks(size, row_count, block_limit, batch_count):
+    sites = tuple(Site(name=str(index), hosts=(SiteHost(f"host-{index}"),)) for index in range(10))
+    cluster = create_cluster(size, size // 10, sites=sites)
+    layout = ShareLayout(cluster.group, create_parameters(row_count))
+    plan = plan_masks(cluster, layout, block_limit, 1024, uses_leader_masks=True)
+    assert sum(plan.list_batches(layout.count_blocks(row_count)).values()) == batch_count
+
+
 def place_workers_in_two_sites(directory):
     """Move the last worker to another unused loopback host."""
     cluster = load_config(directory / "cluster.toml", ClusterConfig)

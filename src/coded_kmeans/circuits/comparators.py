@@ -39,13 +39,19 @@ def build_difference_circuit(word_bits: int) -> Circuit:
     return compile_circuit(builder, subtract_serially(builder, *builder.split_inputs(word_bits))[0])
 
 
-@functools.lru_cache(64)
+@functools.cache
+def _measure_sign_circuit(word_bits: int, first_run_length: int) -> tuple[int, int]:
+    """Return its product gates and its depth."""
+    circuit = build_sign_circuit.__wrapped__(word_bits, first_run_length)
+    return sum(layer.product_count for layer in circuit.layers), circuit.depth
+
+
 def choose_first_run_length(word_bits: int, depth_price: float) -> int:
     """Return the comparator with the fewest product gates plus `depth_price` gates for each level of depth."""
 
     def compute_price(first_run_length: int) -> float:
-        circuit = build_sign_circuit.__wrapped__(word_bits, first_run_length)
-        return sum(layer.product_count for layer in circuit.layers) + depth_price * circuit.depth
+        gate_count, depth = _measure_sign_circuit(word_bits, first_run_length)
+        return gate_count + depth_price * depth
 
     return min(range(RIPPLE, word_bits // 2 + 1), key=compute_price)
 

@@ -53,7 +53,9 @@ def _count_digit_values(cluster_count: int) -> tuple[int, int]:
     return low_count, -(-cluster_count // low_count)
 
 
-def prefers_triple_products(group: GroupParameters, cluster_count: int, column_count: int, row_count: int) -> bool:
+def prefers_triple_products(
+    group: GroupParameters, cluster_count: int, column_count: int, row_count: int, has_slow_links: bool = False
+) -> bool:
     """Return whether triple products are faster for rows[`column_count`, `row_count`]. A reshare counts as 2 hops."""
     part_count, value_counts = len(list_slot_parts(group)), _count_digit_values(cluster_count)
 
@@ -69,7 +71,8 @@ def prefers_triple_products(group: GroupParameters, cluster_count: int, column_c
     saved_count = (2 * count_products(cluster_count) - sum(digit_costs)) * row_count - 2 * part_count * total_count
     element_bytes = PRIME_FIELD.dtype.itemsize
     multiplication_count = 2 * (part_count - 1) * total_count * row_count  # An upper bound, checks included.
-    return saved_count * element_bytes - multiplication_count / MULTIPLICATIONS_PER_BYTE > MINIMUM_SAVING_BYTES
+    minimum_bytes = 0 if has_slow_links else MINIMUM_SAVING_BYTES
+    return saved_count * element_bytes - multiplication_count / MULTIPLICATIONS_PER_BYTE > minimum_bytes
 
 
 def sum_triple_products(rows: Sharing, bits: Sharing, cluster_count: int) -> Sharing:
@@ -120,7 +123,8 @@ def sum_clusters(rows: Sharing, bits: Sharing, cluster_count: int) -> Sharing:
     """Return the degree-D totals[center, feature + count], the same in every slot, for the F_p label bits[bit, row]."""
     program = rows.program
     program.stage = "one-hot"
-    if prefers_triple_products(program.group, cluster_count, *rows.shape):
+    has_leader_masks, (column_count, row_count) = get_slice_program(rows).schedule == "single epoch", rows.shape
+    if prefers_triple_products(program.group, cluster_count, column_count, row_count, has_leader_masks):
         return reshare_slot_sum(sum_triple_products(rows, bits, cluster_count))
     one_hot = expand_one_hot(bits, cluster_count)
     program.stage = "sums"

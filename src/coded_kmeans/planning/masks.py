@@ -43,6 +43,9 @@ MAXIMUM_MASKED_BATCH_FACTOR = 1.75
 """A batch with value masks exceeds the job's limit by at most this factor, so that it also fits without them."""
 RUNS_PER_SITE = 16
 """A run uses its leader's uplink in bursts, so about this many must share one to fill it (journal/full-uplinks.md)."""
+MINIMUM_LEADER_SLICE_UNITS, MINIMUM_LEADER_BATCH_UNITS = 16_000, 360_000
+"""No batch is divided much further. Its slices' totals would cost more than the overlap gains, or it would be too
+small for an engine."""
 SEGMENTS_PER_LEADER_BATCH = 16
 """The fewest. A batch discards the leader masks of half a segment on average."""
 
@@ -174,18 +177,16 @@ def _plan_leader_masks(plan: MaskPlan, block_count: int) -> MaskPlan | None:
 
 
 def _limit_leader_batches(cluster: ClusterConfig, layout: ShareLayout, block_count: int, block_limit: int) -> int:
-    """Return a size such that the batches that give each site RUNS_PER_SITE runs fit the memory and the pass.
-
-    The slices keep at least MINIMUM_OBJECT_UNITS. Smaller ones would lose more to their frames' headers.
-    """
+    """Return a size such that the batches that give each site RUNS_PER_SITE runs fit the memory and the pass."""
     slice_count = count_leader_slices(layout.group)
     batch_count = -(-RUNS_PER_SITE * len(cluster.sites) // (cluster.group_count * slice_count))
     if (batch_count := min(batch_count, MAXIMUM_CONCURRENT_BATCH_COUNT)) <= 1:
         return block_limit
-    least_limit = slice_count * -(-MINIMUM_OBJECT_UNITS // (layout.parameters.cluster_count - 1))
+    least_units = max(slice_count * MINIMUM_LEADER_SLICE_UNITS, MINIMUM_LEADER_BATCH_UNITS)
+    least_limit = least_units // (layout.parameters.cluster_count - 1)
     padded_count = block_count + block_count // SEGMENTS_PER_LEADER_BATCH
-    limit = min(block_limit * BATCHES_IN_FLIGHT, padded_count) // batch_count
-    return min(max(limit, least_limit), block_limit)
+    shared_count = min(block_limit * BATCHES_IN_FLIGHT, padded_count)
+    return min(-(-shared_count // max(min(batch_count, round(shared_count / least_limit)), 1)), block_limit)
 
 
 def _can_use_masks(layout: ShareLayout) -> bool:
