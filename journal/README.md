@@ -86,6 +86,7 @@ Each file records one design decision: the problem, the options with their figur
 
 - [transport.md](transport.md): The first transport, with TLS on memory BIOs
 - [native-transport.md](native-transport.md): Moving large hops to native I/O threads
+- [pass-tails.md](pass-tails.md): Idle links at the end of a pass, and earlier takeovers
 - [cycles-per-byte.md](cycles-per-byte.md): A worker's CPU time per byte, the wheel, and hops without a copy
 - [slice-frames.md](slice-frames.md): The cost of moving slices' frames
 - [tls-key-limit.md](tls-key-limit.md): Replacing connections before the AES-GCM key limit
