@@ -133,7 +133,8 @@ class _Runner:
         session.step_order.heaps.append(self._heap)
         self._tasks.append(session.start_background_task(self._serve_followers()))
         self._tasks.append(session.start_background_task(self._watch_blocked_runs()))
-        session.watch_frames(self._step, self._receive_frame)
+        has_packing = any(self._saved_reply_bytes + self._saved_dealing_bytes)
+        session.watch_frames(self._step, self._receive_packed_frame if has_packing else self._receive_frame)
         self._report(is_urgent=True)
         while isinstance(decision := await session.receive_decision(self._step.number), RunSchedule):
             self._apply_schedule(decision)
@@ -217,21 +218,26 @@ class _Runner:
         tag = self._step.prefix + HEADER.pack(run_id, frames.step, frames.flags)
         self._session.channel.send(tag, frames.messages, self._program.exchanges[frames.step].stage)
 
+    def _receive_packed_frame(self, sender: int, header: bytes, payload: Payload) -> None:
+        _, step, flags = HEADER.unpack(header)
+        if flags & (REPLY | SHARES):
+            saved_bytes = self._saved_reply_bytes if flags == REPLY else self._saved_dealing_bytes
+            payload = unpack_words(payload, saved_bytes[step])
+        self._receive_frame(sender, header, payload)
+
     def _receive_frame(self, sender: int, header: bytes, payload: Payload) -> None:
         run_id, step, flags = HEADER.unpack(header)
         if flags != REPLY:
             if run_id % self._size == sender:
                 self._frame_counts[flags] += 1
                 self._arrivals[run_id] = self._session.step_order.record_frame(self._arrivals[run_id])
-                if flags & SHARES:
-                    payload = unpack_words(payload, self._saved_dealing_bytes[step])
                 (follower := self._get_follower(run_id)).record_frame(step, flags, payload)
                 self._schedule_follower(run_id, follower)
         elif run_id in self._leaders:
             leader, has_quorum = self._leaders[run_id]
             if self._session.verifies_products:
                 payload = remove_checksum(payload, sender, self._program.exchanges[step].stage)
-            if request := leader.record_reply(sender, step, unpack_words(payload, self._saved_reply_bytes[step])):
+            if request := leader.record_reply(sender, step, payload):
                 self._send_frames(run_id, request)
             if leader.has_quorum:
                 has_quorum.set()
