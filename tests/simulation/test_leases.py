@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from coded_kmeans.api.tasks import AssignTask
+from coded_kmeans.api.tasks import AssignTask, PrepareTask
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, LEASE_PREFIX, Generation
 from coded_kmeans.coordinator.state.cluster.leases import LEASE_SECONDS
 from coded_kmeans.worker.attempt import WorkerAttempt
@@ -96,6 +96,30 @@ def test_lease_moves_to_the_coordinator_that_reaches_a_writable_quorum():
         cluster.disks[0].full_count += 1
         with cluster.block_links([cluster.workers[2]], [cluster.coordinators[owner_index]]):
             cluster.finish_job(job_id, "a")
+
+
+def test_preparation_outlasts_a_worker_that_is_silent_to_the_owner(monkeypatch):
+    async def run_long_program(attempt):
+        for _ in range(4 * LEASE_SECONDS * isinstance(attempt.plan.task, PrepareTask)):
+            attempt_ids.add(attempt.plan.attempt_id.hex())
+            attempt._record_local_progress()
+            await asyncio.sleep(1)
+        await run_program(attempt)
+
+    attempt_ids, run_program = set(), WorkerAttempt._run_program
+    monkeypatch.setattr(WorkerAttempt, "_run_program", run_long_program)
+    with start_recovery_cluster(coordinator_count=2) as cluster:
+        cluster.advance_time(3)
+        job_id = cluster.create_job("", expected_row_count=100)
+        cluster.run_until(lambda: attempt_ids)
+        attempt_id, [owner_index] = min(attempt_ids), cluster.read_records(LEASE_PREFIX, int)
+        with cluster.block_links([cluster.workers[2]], [cluster.coordinators[owner_index]]):
+            cluster.advance_time(3 * LEASE_SECONDS)
+            assert cluster.read_records(LEASE_PREFIX, int) == [owner_index]
+        cluster.advance_time(2 * LEASE_SECONDS)
+        assert cluster.count_copies(attempt_id) >= cluster.config.group.quorum
+        cluster.upload_rows(job_id, "a")
+        cluster.finish_job(job_id, "a")
 
 
 def test_delayed_write_does_not_restore_an_earlier_coordinator_record(monkeypatch):

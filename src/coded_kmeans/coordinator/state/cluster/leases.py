@@ -124,13 +124,20 @@ class LeaseKeeper:
         self._partition_times = {index: self._partition_times.get(index, now) for index in partitioned}
         return [index for index in live if now - self._partition_times.get(index, now) < PARTITION_SECONDS]
 
+    def _has_running_attempts(self) -> bool:
+        """Preparations and repairs have no record in the store, but heartbeats rank every coordinator's plans."""
+        registry = self._context.registry
+        workers = registry.get_responsive_workers(list(registry.links))
+        return any(registry.links[index].heartbeat.highest_rank > (0, 0) for index in workers)
+
     def _choose_owners(self) -> dict[str, int]:
         """Return the coordinator that should hold each resource. A busy lease moves only if its owner cannot work."""
         view = self._context.view
         live = sorted(index for index, record in view.coordinators.items() if record.is_reconciled)
         active_jobs = [job_id for job_id, progress in view.jobs.items() if progress.job.state == "running"]
-        is_busy = active_jobs or any(each.ready_tasks or each.active_stagings for each in view.jobs.values())
-        connected = self._exclude_partitioned(live, bool(is_busy))  # A commit needs the workers' clocks.
+        has_tasks = any(each.ready_tasks or each.active_stagings for each in view.jobs.values())
+        is_busy = bool(active_jobs) or has_tasks or self._has_running_attempts()
+        connected = self._exclude_partitioned(live, is_busy)  # A commit needs the workers' clocks.
         candidates = {f"job/{job_id}": (int(job_id, 16), connected) for job_id in active_jobs}
         for group_index in range(self._context.cluster.group_count):
             capable = [index for index in connected if group_index in view.coordinators[index].reachable_groups]
