@@ -305,6 +305,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [One hung disk stopped all repairs of its group](bugs/hung-disk-blocks-repair.md) |
 | fixed | [A mount that hangs defeated `--timeout` and SIGTERM](bugs/hung-mount-defeats-timeout.md) |
 | fixed | [A group was not repaired while a member was silent to its lease's owner](bugs/idle-lease-stays-with-silent-link.md) |
+| fixed | [On congested uplinks, moves of a group's lease cancelled every preparation](bugs/lease-moves-cancel-preparations.md) |
 | fixed | [Under rotating pauses, an inconsistent upload delayed the seal of a small group](bugs/inconsistent-upload-delays-seal.md) |
 | fixed | [An interrupt during the renames left no result](bugs/interrupt-removes-earlier-result.md) |
 | fixed | [A coordinator without the metadata store deleted the masks of newer jobs](bugs/isolated-coordinator-deletes-masks.md) |
