@@ -1,4 +1,4 @@
-"""Draws docs/scaling.svg from the reports in benchmarks/results. Requires matplotlib."""
+"""Draws journal/release-0-1-scaling.svg from the reports in benchmarks/results. Requires matplotlib."""
 
 import json
 from pathlib import Path
@@ -24,7 +24,7 @@ def main() -> None:
         axes.set_xlim(left=0)
     panels[0].set(ylabel="Thousand row-passes per second", ylim=(0, 1050))
     panels[0].legend(loc="upper left")
-    figure.savefig(ROOT / "docs" / "scaling.svg", metadata={"Date": None})
+    figure.savefig(ROOT / "journal" / "release-0-1-scaling.svg", metadata={"Date": None})
 
 
 if __name__ == "__main__":

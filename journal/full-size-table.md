@@ -135,12 +135,5 @@ So this commit misses the target with masks on any network. The other one would 
 
 ## Repeating it
 
-`benchmarks/distributed/` has the programs, and the workloads of both runs. Write the bundles with `cluster init --inventory`, and copy each to its host with all profiles.
-
-```sh
-python benchmarks/distributed/run_host.py WORKLOAD BUNDLE --profiles PROFILES --interface eth0 --output-directory HOST  # On every host; on one with --administrator
-python benchmarks/distributed/verify.py WORKLOAD reference.json RECORDS        # RECORDS has every host's output directory
-python benchmarks/distributed/tabulate.py WORKLOAD RECORDS --round-trip-milliseconds 2 --plot timeline.png
-```
-
+[Performance](../docs/performance.md#repeat-a-run) has the commands. `tabulate.py` counts the programs, so it needs the package that ran.
 The full-size run held its machines for 33 minutes, of which 5 were their start. The reference took 5 minutes on a busy machine with 32 cores.
