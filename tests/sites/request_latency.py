@@ -73,7 +73,7 @@ def measure_job(cluster, kind, arguments):
         return durations
     time_command("seal", "admin", "job", "seal", "latest")
     time_command("run", "admin", "job", "status", "latest", "--watch")
-    time_command("download", HOLDERS[0], "download", "latest", "--output", tempfile.mkdtemp(dir=directory))
+    time_command("download", HOLDERS[0], "download", "latest", "--output-directory", tempfile.mkdtemp(dir=directory))
     command = arguments.program.absolute().with_name("python"), "-c", START_SECONDS_SCRIPT
     return durations | {"start": round(float(cluster.network.run_command(CLIENT_SITE_INDEX, 1, *command).stdout), 1)}
 
