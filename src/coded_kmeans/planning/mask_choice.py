@@ -12,7 +12,7 @@ from coded_kmeans.api.tasks import PrepareTask, SlicedTask
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.planning.masks import MaskPlan, count_expected_blocks, plan_masks
 from coded_kmeans.planning.sizing import predict_task_cost
-from coded_kmeans.planning.uplinks import BYTES_PER_CORE_SECOND
+from coded_kmeans.planning.uplinks import is_uplink_limited
 
 UPLINK_UTILIZATION = 0.9
 
@@ -68,7 +68,7 @@ def prefers_leader_masks(
     resources: Resources,
 ) -> bool:
     """Return whether the uplinks limit a pass, and leader masks then leave less traffic for after the cutoff."""
-    if cluster.compact_masks or resources.bytes_per_second > BYTES_PER_CORE_SECOND * max(resources.lane_count, 1):
+    if cluster.compact_masks or not is_uplink_limited(resources.bytes_per_second, resources.lane_count):
         return False
     arguments = cluster, layout, batch_block_limit, segment_block_count, lane_count
     value_plan, leader_plan = plan_masks(*arguments), plan_masks(*arguments, uses_leader_masks=True)

@@ -36,6 +36,11 @@ def find_worker_rate(cluster: ClusterConfig, groups: Sequence[Sequence[int]]) ->
     return compute_worker_rate(sites, cluster.group_size)
 
 
+def is_uplink_limited(bytes_per_second: float, lane_count: int) -> bool:
+    """Return whether a worker's lanes could send more than the `bytes_per_second` that the uplinks leave it."""
+    return bytes_per_second <= BYTES_PER_CORE_SECOND * max(lane_count, 1)
+
+
 def limit_lane_count(lane_count: int, bytes_per_second: float) -> int:
     """Return the lanes for which batches are sized. More than the uplinks need would make batches small and costly."""
     return math.ceil(min(lane_count, max(bytes_per_second / BYTES_PER_CORE_SECOND, MINIMUM_LANE_COUNT)))

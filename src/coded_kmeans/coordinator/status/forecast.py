@@ -19,7 +19,7 @@ MAXIMUM_UPDATE_PASS_COUNT = 2
 """An update has under twice the hops of a batch. One that is still running after that many passes' time is paused."""
 
 PassCosts: TypeAlias = Mapping[tuple[bool, bool], float]
-"""The relative traffic of a whole pass, by whether it needs totals and whether it uses stored masks."""
+"""The relative bytes and frames of a whole pass, by whether it needs totals and whether it uses stored masks."""
 
 
 class _Pass(NamedTuple):

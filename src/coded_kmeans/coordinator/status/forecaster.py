@@ -12,10 +12,11 @@ from coded_kmeans.coordinator.scheduling.group_driver import MAXIMUM_INLINE_CLUS
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.status.forecast import Forecast, PassCosts
 from coded_kmeans.planning.masks import MaskPlan
-from coded_kmeans.planning.sizing import BATCHES_IN_FLIGHT, predict_task_cost
+from coded_kmeans.planning.sizing import BATCHES_IN_FLIGHT, FRAME_PRICE_BYTES, predict_task_cost
+from coded_kmeans.planning.uplinks import find_worker_rate, is_uplink_limited
 
 
-def _predict_pass_costs(progress: JobProgress, plan: MaskPlan | None) -> PassCosts:
+def _predict_pass_costs(progress: JobProgress, plan: MaskPlan | None, frame_price_bytes: int) -> PassCosts:
     """Take the largest batch as typical. Labels add under 1% to its traffic."""
     block_count, costs = max(batch.block_count for batch in progress.batches), {}
     for needs_totals, uses_masks in itertools.product((False, True), repeat=2):
@@ -23,7 +24,8 @@ def _predict_pass_costs(progress: JobProgress, plan: MaskPlan | None) -> PassCos
         if uses_masks and plan and plan.fits_batch(block_count):
             names = tuple(map(str, range(plan.count_batch_objects(block_count))))
             task = replace(task, masks=names, mask_format=plan.mask_format)
-        costs[needs_totals, uses_masks] = predict_task_cost(progress.layout.group, task).sent_bytes
+        cost = predict_task_cost(progress.layout.group, task)
+        costs[needs_totals, uses_masks] = cost.sent_bytes + frame_price_bytes * cost.message_count
     return costs
 
 
@@ -52,10 +54,12 @@ class Forecaster:
 
     async def _create_forecast(self, progress: JobProgress) -> tuple[Forecast, MaskPlan | None]:
         job, plan = progress.job, get_mask_plan(self._context, progress)
+        bytes_per_second = find_worker_rate(self._context.cluster, self._context.view.placement.groups)
+        frame_price_bytes = 0 if is_uplink_limited(bytes_per_second, job.lane_count) else FRAME_PRICE_BYTES
         if job.parameters.cluster_count <= MAXIMUM_INLINE_CLUSTER_COUNT:
-            costs = _predict_pass_costs(progress, plan)
+            costs = _predict_pass_costs(progress, plan, frame_price_bytes)
         else:
-            costs = await asyncio.to_thread(_predict_pass_costs, progress, plan)
+            costs = await asyncio.to_thread(_predict_pass_costs, progress, plan, frame_price_bytes)
         return Forecast(job.row_count, job.parameters.iteration_count, job.sealed_at or 0, costs), plan
 
     def _count_masked_passes(self, progress: JobProgress, plan: MaskPlan, uses_masks: bool) -> float:
