@@ -37,6 +37,7 @@ between statuses, so it shares no logic with the rule under test. The log is com
 | Before c60b7271, as the control | 40 | 11 |
 | 8e3d7fb5, the same seeds and 60 more | 100 | 0, with 177 `undone` entries |
 | 8e3d7fb5, without the clock change | 120 | 0 |
+| c0e721ce, whose coordinators fence in advance | 60 | 0 |
 
 The first oracle assumed that a change is dropped once a status has omitted it. Seed 18 refuted that: a read starts no generation, so the returning worker's seal took effect.
 The documents allow that for an unknown outcome, and the log agreed with the job.
