@@ -16,6 +16,9 @@ Each file records one design decision: the problem, the options with their figur
 - [conversion-code.md](conversion-code.md): A code with fewer additions for the conversion to binary
 - [rotation-code.md](rotation-code.md): A conversion code whose coefficients are rotations
 - [narrow-scores.md](narrow-scores.md): Taking the scores' width from each feature's bounds
+- [standby.md](standby.md): Sending to little more than a quorum, packed frames, and the fault threshold for a site's outage
+- [full-uplinks.md](full-uplinks.md): Why capped uplinks idle, and what overlapping batches gain
+- [next-job-masks.md](next-job-masks.md): Preparing a recurring job's masks before it is created
 - [speculation.md](speculation.md): Running the first pass before the cutoff, and why a warm start cannot
 - [stored-masks.md](stored-masks.md): Running the conversions' adders before the cutoff
 - [mask-availability.md](mask-availability.md): Keeping masks through a site's outage, and preparing them by default

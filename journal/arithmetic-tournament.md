@@ -3,6 +3,8 @@
 **State:** a job that the inventory's uplinks limit gets this tournament, with *leader masks*. All other jobs keep the binary one. The form with *shared masks*
 lost everywhere, and is in `experiments/shared_masks.patch` with its rank tests.
 
+Later changes are in [standby.md](standby.md), [full-uplinks.md](full-uplinks.md) and [next-job-masks.md](next-job-masks.md).
+
 ## Problem and roofline
 
 No operator may run more than T workers of a group, so the main job has at least ten sites, and nine tenths of its traffic crosses their uplinks.

@@ -122,7 +122,7 @@ But both groups cannot stall at once, and the other one then gets the whole upli
 | A site down and 15 of 270 paused | 643 | 821 |
 | The same with pauses of 30 s | 929 | |
 
-The 643 s are a draw in which the other group stalled more often. S = 30 costs every night 10%, and above 26 a group of 150 also loses the rotation code. **23 stays.**
+The 643 s are a draw in which the other group stalled more often. S = 30 costs every night 10%, and above 26 a group of 150 also loses the rotation code. 23 stayed, until [standby followers](standby.md#a-site-down-and-long-pauses) made 25 cheap.
 
 ## Plan
 

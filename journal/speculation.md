@@ -44,8 +44,10 @@ the copied centers only where one is reseeded. But which centers are empty, and 
 | Store each row's minimum, and compare it with the four candidates after the seal | A row's nearest center may be the replaced one, so the candidates must be fixed before the sample is known. That changes the reseeding, needs new masks, and by formula gains only 3.7%. |
 | Run pass 0 on the copied centers, and let the reseeded ones take effect in the first update | The full 4.8% without a new protocol step. But the job would no longer be Lloyd from one set of initial centers, a reseeded center would lose an iteration, and labels under it would be delivered. Not built. |
 | Reseed at the end of the source job, from its rows | Keeps plain Lloyd. A new pattern would get its center a night later, and every job would pay for a reseeding. Not built. |
+| Take the reseeding's sample from the uploads that have arrived by some time | Keeps plain Lloyd. But the result would depend on the order and the time of the uploads, so no holder could reproduce it from the rows, and a withdrawal would void the pass. |
 
-So a nightly chain gains only if it starts from the previous download, as a file.
+So a nightly chain gains only if it starts from the previous download, as a file. Every option that gains the 4.8% changes the result or reveals something.
+The main job does not need it: the model [predicts](standby.md) 3.2 h for all 21 passes, and at most 3.9 h with a site down and long pauses.
 
 ## Gain
 

@@ -91,7 +91,7 @@ class NextJobs:
             each
             for each in newest.values()
             if can_precede_job(each.job)
-            and not each.has_replaced_shape
+            and not (each.has_replaced_shape or self._context.cluster.target_shape)
             and not self._context.clock.has_time_passed((each.job.cutoff or 0) + PERIOD_SECONDS)
         ]
 

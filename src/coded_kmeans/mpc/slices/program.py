@@ -161,6 +161,11 @@ class SliceProgram(Program):
 
     @functools.cached_property
     def result_steps(self) -> frozenset[int]:
-        """The steps that determine all outputs, or none if an output also depends on earlier ones."""
+        """The steps that determine all outputs, or none if an output also depends on earlier ones.
+
+        Without outputs, the last step tells a follower that is behind to free the run.
+        """
+        if not self.outputs:
+            return frozenset([len(self.exchanges) - 1])
         steps = [self.reshare_steps.get(output, ()) for output in self.outputs.values()]
         return frozenset(step for each in steps for step in each) if all(steps) else frozenset()

@@ -32,7 +32,7 @@ def count_spare_followers(group: GroupParameters) -> int:
 
 def count_maximum_standby_followers(program: SliceProgram) -> int:
     """Only jobs that the uplinks limit have leader masks. A standby follower needs outputs that are reshared."""
-    if program.schedule == "any leader" or (program.outputs and not program.result_steps):
+    if program.schedule == "any leader" or not program.result_steps:
         return 0
     return max(program.group.fault_threshold - count_spare_followers(program.group), 0)
 

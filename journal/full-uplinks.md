@@ -1,0 +1,81 @@
+# What keeps a capped uplink idle
+
+## Problem
+
+With leader masks, jobs on the emulated sites used 0.55 to 0.70 of their uplinks from the seal to the end. The target is 0.9.
+All runs here have 10 sites of 2 workers, T = 2, S = 3, 30 ms, one worker paused, k = 64, d = 32 and two passes, and all were verified.
+
+## Where the time goes
+
+`python -m tests.sites.step_trace` gives each step's time to the follower that completed its quorum. This is one run at 6 Mbit/s with 200,000 rows, eight batches and 855 s, which uses 0.83 of the uplinks.
+Its passes take about as long as the main job's.
+
+| The runs wait for | Part of their time |
+|---|--:|
+| A reply or a dealing in transit | 72% |
+| The same, for a follower that has just resumed | 13% |
+| A paused follower or leader | 12% |
+| Computation | 2% |
+
+| Phase of the first iteration | Seconds | Uplinks used |
+|---|--:|--:|
+| Until the first run; 20 workers build their programs on four cores | 19 | 0.21 |
+| Until half of the runs have finished | 394 | 0.91 |
+| Until 90% | 50 | 0.55 |
+| Until the last | 20 | 0.60 |
+| The update, and the pads of the next pass | 20 | 0.64 |
+
+So the runs wait for the network, while the network is idle. `experiments/step_replay.py` shows that this needs no worker: it replays the main job's frame sizes over plain TCP, without an end of the pass.
+A run uses its leader's uplink only while it deals, and each step waits for nearly the longest queue of all sites. Only further runs fill the gaps. These are single runs on a busy machine.
+
+| Runs per site | Blocks per slice | Mbit/s | Variant | Uplinks used | Payload |
+|--:|--:|--:|---|--:|--:|
+| 5 | 250 | 40 | | 0.82 | 0.77 |
+| 5 | 250 | 40 | No spare follower | 0.72 | 0.66 |
+| 5 | 250 | 40 | BBR | 0.72 | 0.67 |
+| 12 | 100 | 40 | | 0.88 | 0.82 |
+| 12 | 250 | 40 | | 0.92 | 0.85 |
+| 14 | 65 | 20 | | 0.95 | 0.85 |
+| 14 | 65 | 20 | Replies on connections of their own | 0.91 | 0.83 |
+
+The earlier benchmarks had one batch per pass, which is 1.7 runs per site. A worker could lead three, which is 5. The main job has 76, and the model predicts 0.96 to 0.97 for its pass.
+
+## Change
+
+A job with leader masks divides its memory and its pass among as many batches as give each site 16 runs, up to eight. A worker may lead that many, and they start a sixteenth of a run apart.
+A partly filled batch uses all its leaders: one had 13 slices, so that three sites had twice the work of the others. The main job's batches do not change.
+
+**My first version made the slices too small.** With 90 blocks instead of 490 they sent 13% more, mostly because the totals of triple products are a fixed cost per slice. The bytes took most of what the uplinks gained.
+A slice now keeps about 250 blocks, and 180 are counted at 4% more. So eight batches need a million rows here.
+
+## Measurements
+
+`experiments/mask_forms/compare.sh` with `--uplink-megabits-per-second 64 --rows 200000 --fault paused`, three alternating runs on 16 idle cores each. The last two rows ran at the same time.
+
+| Version | Seal to end, s | Rate over 1244745 | Payload per row-pass | On the uplinks, per site | Uplinks used | Preparation, s |
+|---|--:|--:|--:|--:|--:|--:|
+| 1244745 with masks | 146; 141; 135 | | 18,100 to 19,400 | 1,850 to 1,980 | 0.68 | 12 to 14 |
+| Leader masks, without standby, packing and overlap | 108; 100; 105 | 1.35 | 11,430 | 1,164 | 0.54 to 0.58 | 28 to 31 |
+| 8da93126: all three, with the small slices | 106; 97; 101 | 1.40 | 12,130 | 1,243 | 0.59 to 0.64 | 39 to 44 |
+
+Passes of 40 s have the same update of 6 s and the same round trips as long ones. At 6 Mbit/s, one run each took 962 s at 0.73 of the uplinks before these changes, and 855 s at 0.83 with the small slices.
+Those two shared four cores.
+
+**Bytes on the wire.** The routers count every header and retransmission. Per byte that the workers send between sites, they counted 1.07 with slices of 250 or 490 blocks, and 1.08 to 1.10 with the small ones.
+Ethernet, IP and TCP headers are 4.6% at an MTU of 1,500, and the rest is acknowledgements, TLS, retransmissions and the coordinator's traffic.
+The main job has a counted 10.89 kB at T = S = 15, and standby takes about 0.2 kB from that. So the **prediction** on the wire is 11.5 kB, with no margin. At S = 25 it is 12.2 kB.
+
+## What stands in the way of 0.9
+
+- **With two workers per site,** the middle of a long pass reaches 0.9, and the replay at most 0.95. The tail and the update then take a fifth of an iteration at 0.6.
+  The next pass needs the centers, so only its pads, 5% of its bytes, can fill that time.
+- More runs need smaller slices, which send more, or more rows. A higher utilization bought with bytes is no gain.
+- **With 30 workers per site,** only the model has run. The tail and an update of 9 s leave it 0.95.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Separate connections for replies, so that they pass the dealings | No gain in the replay. They still wait in the router. |
+| BBR | Fewer retransmissions, and an eighth less throughput |
+| My first replay | It showed 0.79 with 12 runs per site, and I began to suspect TCP. Its sites started before they had accepted all connections, so some runs never had a quorum. |
