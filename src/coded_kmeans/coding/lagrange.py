@@ -31,7 +31,7 @@ class LagrangeCode:
         self.get_interpolation = functools.lru_cache(256)(self._build_interpolation)
         self.get_cauchy_form = functools.lru_cache(256)(self._build_cauchy_form)
         self.get_parity_checks = functools.lru_cache(256)(self._build_parity_checks)
-        self.get_stripe_encoder = functools.lru_cache(32)(self._build_stripe_encoder)
+        self.get_stripe_encoder = functools.lru_cache(64)(self._build_stripe_encoder)
         self.get_stripe_decoder = functools.lru_cache(64)(self._build_stripe_decoder)
 
     def _compute_factors(self, sources: Array, targets: Array) -> tuple[Array, Array]:

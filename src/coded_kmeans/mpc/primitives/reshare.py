@@ -35,8 +35,12 @@ def add_slots(field: Field, slots: Array) -> Array:
 class _DegreeReduction:
     def __init__(self, values: Sharing, slot_map: SlotMap, pool_type: type[PadPool], is_transfer: bool) -> None:
         group = values.program.group
-        self._exchange = exchange = StripeExchange(values, group.product_degree, pool_type, bit_transposed=True)
-        self._pad_sources = [exchange.declare_padded_hop(), exchange.declare_padded_hop()]
+        self._exchange = exchange = (
+            StripeExchange(values, group.product_degree, pool_type, bit_transposed=True)
+            if is_transfer
+            else StripeExchange.create_with_fewest_frames(values, pool_type)
+        )
+        self._pad_sources = [exchange.declare_padded_hop(), exchange.declare_answer_hop()]
         self._slot_map, self._first_receiver = slot_map, is_transfer * group.size
         self.output = values.derive(degree=group.degree)
         values.program.add_operation(self._run, [values], [self.output], exchange.hops)
@@ -47,7 +51,8 @@ class _DegreeReduction:
             assert shares is not None
             input_pads, output_pads = await exchange.compute(session, lambda: [take() for take in self._pad_sources])
             own_inbox = output_pads.own_inbox
-            session.start_background_task(self._serve_as_king(session, step, input_pads, output_pads))
+            if session.position in exchange.get_kings(input_pads):
+                session.start_background_task(self._serve_as_king(session, step, input_pads, output_pads))
             await exchange.send_to_kings(session, step, input_pads, shares)
         if self._first_receiver not in session.members:
             return [None]

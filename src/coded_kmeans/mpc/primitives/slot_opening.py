@@ -28,9 +28,9 @@ def open_slots(values: Sharing, slot_map: SlotMap = keep_slots, pool_type: type[
     program, group = values.program, values.program.group
     if not group.surplus_count:
         raise ValueError("open_slots needs a group whose surplus_count is positive")
-    exchange = StripeExchange(values, group.product_degree, pool_type, bit_transposed=True)
+    exchange = StripeExchange.create_with_fewest_frames(values, pool_type, group.slot_count)
     take_pads = exchange.declare_padded_hop()
-    stripes = values.derive(degree=0, shape=(group.stripe_count, group.slot_count * exchange.width))
+    stripes = values.derive(degree=0, shape=(exchange.stripe_count, group.slot_count * exchange.width))
 
     async def serve_as_king(session: Session, step: Step, pads: Pads) -> None:
         codeword = await exchange.receive_as_king(session, step, pads)
@@ -41,7 +41,8 @@ def open_slots(values: Sharing, slot_map: SlotMap = keep_slots, pool_type: type[
 
     async def run(session: Session, step: Step, shares: Array) -> list[Array | None]:
         pads = await exchange.compute(session, take_pads)
-        session.start_background_task(serve_as_king(session, step, pads))
+        if session.position in exchange.get_kings(pads):
+            session.start_background_task(serve_as_king(session, step, pads))
         await exchange.send_to_kings(session, step, pads, shares)
         return [await exchange.receive_stripes(session, step, row_count=group.slot_count)]
 
@@ -49,7 +50,8 @@ def open_slots(values: Sharing, slot_map: SlotMap = keep_slots, pool_type: type[
         by_slot = shares.reshape(len(shares), group.slot_count, -1).swapaxes(0, 1)
         return by_slot.reshape(group.slot_count, -1)[:, : values.size]
 
-    hops = [*exchange.hops, Hop(group.size - 1, group.slot_count * exchange.message_bytes)]
+    message_count = exchange.king_count * (group.size - 1) / group.size
+    hops = [*exchange.hops, Hop(message_count, group.slot_count * exchange.message_bytes)]
     program.add_operation(run, [values], [stripes], hops)
     return rearrange(join_stripes, stripes)
 

@@ -1,4 +1,4 @@
-"""The stripe code, which lets n kings share the work on K stripes and lets any Q of them answer.
+"""The stripe code, which lets n kings share the work on K stripes and lets any Q of them answer. See also `kings`.
 
 A worker cuts its shares into K stripes. They and the pads at the T anchors determine a polynomial, and king `j` gets
 its value at `j`. What a king decodes is therefore uniform. Whatever linear map the kings apply, their answers to one
@@ -8,11 +8,14 @@ A stripe differs from one king's value by a combination of only T values (`get_s
 decoding take a third of the multiplications of a dense matrix.
 """
 
+import bisect
 import functools
 from collections.abc import Callable, Iterable, Sequence
+from typing import Self
 
-from coded_kmeans.coding.lagrange import Shares, get_code
+from coded_kmeans.coding.lagrange import Points, Shares, get_code
 from coded_kmeans.fields.field import Array, Buffer, split_rows
+from coded_kmeans.mpc.primitives.kings import choose_stripe_count, count_kings, select_kings
 from coded_kmeans.mpc.runtime.codeword import Codeword, receive_codeword
 from coded_kmeans.mpc.runtime.cost import Hop
 from coded_kmeans.mpc.runtime.dealing import verify_polynomials
@@ -41,13 +44,37 @@ class StripeExchange:
         self.width = max(-(-values.size // (self.stripe_count * alignment)), 1) * alignment
         self.message_bytes = self.width * values.field.dtype.itemsize
         self.hops: list[Hop] = []
+        self.king_count = self.group.size
+
+    @classmethod
+    def create_with_fewest_frames(cls, values: Sharing, pool_type: type[PadPool], row_count: int = 1) -> Self:
+        """Return an exchange at the product degree with only as many kings as the size of `values` is worth.
+
+        A king's answer to each worker has `row_count` times `width` elements.
+        """
+        group, byte_count = values.program.group, values.size * values.field.dtype.itemsize
+        stripe_count = choose_stripe_count(group, byte_count * (1 + row_count) // 2)
+        exchange = cls(values, group.product_degree, pool_type, True, stripe_count)
+        exchange.king_count = count_kings(group, stripe_count)
+        return exchange
+
+    def _declare_hop(self, sender_count: int, receiver_count: int, degree: int) -> Callable[[], Pads]:
+        size = self.group.size
+        receiver_count -= self._pool_type.are_anchors_dealers * self.group.privacy_threshold
+        self.hops.append(Hop(sender_count / size * receiver_count * (1 - 1 / size), self.message_bytes))
+        return self._values.program.deal.reserve_pads(self._pool_type, self.code.field, degree, self.width)
 
     def declare_padded_hop(self) -> Callable[[], Pads]:
-        """Append a hop in which every worker sends to all but the dealing anchors. Return the source of its pads."""
-        size = self.group.size
-        receiver_count = size - self._pool_type.are_anchors_dealers * self.group.privacy_threshold
-        self.hops.append(Hop(receiver_count * (1 - 1 / size), self.message_bytes))
-        return self._values.program.deal.reserve_pads(self._pool_type, self.code.field, self.degree, self.width)
+        """Append a hop from every worker to all kings but the dealing anchors. Return the source of its pads."""
+        return self._declare_hop(self.group.size, self.king_count, self.degree)
+
+    def declare_answer_hop(self) -> Callable[[], Pads]:
+        """Append a hop from every king to all workers but the dealing anchors. Its pads have the stripes' degree."""
+        return self._declare_hop(self.king_count, self.group.size, self.stripe_degree)
+
+    def get_kings(self, pads: Pads) -> Points:
+        """Return the positions of the kings, for the `pads` of the first hop."""
+        return select_kings(self.group.size, pads.anchors, self.king_count)
 
     async def send_to_kings(self, session: Session, step: Step, pads: Pads, shares: Array) -> None:
         """Send each king `width` combinations of the stripes of this worker's `shares` and of its pads.
@@ -55,12 +82,13 @@ class StripeExchange:
         A king that has answered needs nothing more, so a worker that is behind sends very little.
         """
         answered = session.inboxes[step.get_tag(FROM_KINGS)].messages
-        kings = [king for king in pads.receivers if king not in answered]
+        all_kings = self.get_kings(pads)
+        kings = sorted(set(pads.receivers).intersection(all_kings).difference(answered))
 
         def encode_stripes() -> list[tuple[int, Array]]:
             code, count = self.code, self.group.privacy_threshold
             stripes = split_rows(shares, self.width, self.stripe_count)
-            dense_points = code.worker_points[:count] + code.worker_points[count + len(stripes) :]
+            dense_points = code.worker_points[:count] + all_kings[bisect.bisect_left(all_kings, count + len(stripes)) :]
             multiply = functools.partial(code.field.matmul, bit_transposed=self._bit_transposed)
             dense = multiply(
                 code.get_stripe_encoder(pads.anchors, dense_points, len(stripes)), [*pads.shares, *stripes]

@@ -6,6 +6,8 @@ from typing import NamedTuple
 
 HOP_PRICE_BYTES = 2**20
 """A further hop is worthwhile if it saves each worker more than this traffic (journal/tournament.md)."""
+FRAME_PRICE_BYTES = 2**14
+"""The same for a further frame per worker and hop, and the traffic of a king (journal/few-kings.md)."""
 
 
 class Hop(NamedTuple):
