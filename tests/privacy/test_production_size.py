@@ -13,13 +13,14 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.primitives.kings import REDUCED_STRIPE_COUNTS, count_kings, select_kings
 from coded_kmeans.mpc.primitives.repair import repair_shares
 from coded_kmeans.mpc.primitives.reshare import reshare_slot_sum, transfer
 from coded_kmeans.mpc.primitives.stripes import FROM_KINGS, TO_KINGS
 from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
 from tests.support.column_audit import INPUT_COLUMN_COUNT, ColumnAudit, predict_owners
 from tests.support.protocol import Input, bind_coroutine, bind_function
-from tests.support.scenarios import reshare_product
+from tests.support.scenarios import fix_stripe_count, reshare_product
 from tests.support.sharing import FIELDS, sample_elements
 
 GROUP = GroupParameters(150, 15, 15, 2)
@@ -38,27 +39,50 @@ def check_threshold(audit, hop, colluders=COALITION, other_worker=OTHER_WORKER):
     assert audit.measure_leak((*colluders, other_worker), hop) > 0
 
 
-def create_striped_inputs(audit):
+def create_striped_inputs(audit, stripe_count=GROUP.stripe_count):
     """Return an Input `u(worker) * w[stripe]`, where `w[stripe]` are the high coefficients of a second polynomial."""
-    across_workers, across_kings = audit.directions = [audit.create_polynomial(GROUP.product_degree) for _ in range(2)]
-    points = tuple(range(GROUP.product_degree + 1))
+    points = tuple(range(GROUP.privacy_threshold + stripe_count))
+    across_workers, across_kings = map(audit.create_polynomial, (GROUP.product_degree, points[-1]))
+    audit.directions = [across_workers, across_kings]
+    if stripe_count < GROUP.stripe_count:
+        audit.directions_by_degree = {points[-1]: [across_kings]}
     stripes = audit.field.matmul(get_code(audit.field, GROUP).get_stripe_decoder(points), across_kings[points, None])
     factors = np.unpackbits(stripes, axis=1) if audit.field is BINARY_FIELD else stripes
     return Input(audit.create_inputs(across_workers, factors[:, None]), GROUP.product_degree)
 
 
-@pytest.mark.parametrize(
+parametrize_reshares = pytest.mark.parametrize(
     ("field", "function"),
     [(PRIME_FIELD, reshare_product), (PRIME_FIELD, reshare_slot_sum), (BINARY_FIELD, reshare_product)],
     ids=["prime", "slot_sum", "binary"],
 )
+
+
+@parametrize_reshares
 def test_reshare(field, function):
     column_size = 8 // field.dtype.itemsize
     audit = ColumnAudit(field, GROUP, COALITION, 4 * 13 * column_size + SPARE_COLUMN_COUNT, column_size)
-    audit.run(bind_function(function, create_striped_inputs(audit)))
+    with fix_stripe_count(GROUP.stripe_count):
+        audit.run(bind_function(function, create_striped_inputs(audit)))
     for hop in (TO_KINGS, FROM_KINGS):
         assert len(audit.list_messages(COALITION, hop)) == 13 * 135
         check_threshold(audit, hop)
+    assert audit.measure_leak() == 0
+
+
+@parametrize_reshares
+@pytest.mark.parametrize("stripe_count", REDUCED_STRIPE_COUNTS)
+def test_reshare_with_few_kings(field, function, stripe_count):
+    """All colluders are kings, and two of them are anchors of both hops."""
+    kings = select_kings(GROUP.size, tuple(range(15)), count_kings(GROUP, stripe_count), step_number=2)
+    *coalition, other_worker = 3, 14, *kings[-14:]
+    column_size = 8 // field.dtype.itemsize
+    audit = ColumnAudit(field, GROUP, coalition, 4 * 13 * column_size + SPARE_COLUMN_COUNT, column_size)
+    with fix_stripe_count(stripe_count):
+        audit.run(bind_function(function, create_striped_inputs(audit, stripe_count)))
+    for hop, sender_count in ((TO_KINGS, 135), (FROM_KINGS, len(kings) - 15)):
+        assert len(audit.list_messages(coalition, hop)) == 13 * sender_count
+        check_threshold(audit, hop, coalition, other_worker)
     assert audit.measure_leak() == 0
 
 

@@ -51,6 +51,8 @@ class ColumnAudit:
         self.generator = np.random.default_rng(0)
         self.directions = []
         """Shares[worker] of polynomials. A dealing of uniform polynomials combines them with prime-field factors."""
+        self.directions_by_degree = {}
+        """They replace `directions` in the dealings of that degree."""
         self.secret_direction = None
         """The random bytes[slot] from which a dealer derives a column's secrets, times a random bit."""
         self._zero_points = [position for position in coalition if position < group.size][: group.privacy_threshold]
@@ -78,8 +80,9 @@ class ColumnAudit:
             return code.evaluate((*code.slot_points[slots], *self._zero_points), code.worker_points, np.array(rows))
         if dealer in self.coalition or part.field is not self.field or not self.directions:
             return np.zeros((self.group.size, part.element_count), part.field.dtype)
-        factors = self.sample_factors(len(self.directions), part.element_count)
-        return part.field.matmul(np.column_stack(self.directions), factors)
+        directions = self.directions_by_degree.get(part.degree, self.directions)
+        factors = self.sample_factors(len(directions), part.element_count)
+        return part.field.matmul(np.column_stack(directions), factors)
 
     def _read_stream(self, stream, byte_count):
         if stream.seed is None:

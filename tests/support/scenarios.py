@@ -17,6 +17,7 @@ from coded_kmeans.lloyd.update import check_row_count
 from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.primitives import stripes
 from coded_kmeans.mpc.primitives.evaluator import reembed_slots
 from coded_kmeans.mpc.primitives.repair import repair_shares
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum, transfer
@@ -45,6 +46,11 @@ def create_inputs(field, group, coalition, degree, count, variant, secrets=None)
     if secrets is not None:
         fixed_values |= dict(enumerate(secrets.reshape(group.slot_count, count), group.size))
     return interpolate_shares(field, group, degree, fixed_values, np.random.default_rng([1, variant]))
+
+
+def fix_stripe_count(stripe_count):
+    """Return a context in which every reshare and opening has `stripe_count` stripes, and the kings for those."""
+    return mock.patch.object(stripes, "choose_stripe_count", lambda *_: stripe_count)
 
 
 def count_stripe_values(field, group, stripe_words):

@@ -4,8 +4,6 @@ K stripes need all n workers as kings, and so `n**2` frames per hop. Each stripe
 frames longer. Any S kings may still be absent, and any T of them still see uniform values.
 """
 
-import functools
-
 from coded_kmeans.coding.group import SURPLUS_COUNT, GroupParameters
 from coded_kmeans.coding.lagrange import Points
 from coded_kmeans.mpc.runtime.cost import FRAME_PRICE_BYTES
@@ -32,12 +30,12 @@ def choose_stripe_count(group: GroupParameters, byte_count: int) -> int:
     )
 
 
-@functools.lru_cache(256)
-def select_kings(group_size: int, anchors: Points, king_count: int) -> Points:
+def select_kings(group_size: int, anchors: Points, king_count: int, step_number: int) -> Points:
     """Return `king_count` ascending positions: the `anchors` of the first hop, and others at equal distances.
 
-    Adjacent positions would share a site's uplink, and would send to the workers in almost the same order.
+    Adjacent positions would share a site's uplink, and would send to the workers in almost the same order. The others
+    change with `step_number`, so that they receive while the previous step's kings still send.
     """
-    ring = [(anchors[-1] + offset) % group_size for offset in range(group_size)]
-    others, other_count = [each for each in ring if each not in anchors], king_count - len(anchors)
-    return tuple(sorted([*anchors, *(others[index * len(others) // other_count] for index in range(other_count))]))
+    others, count = sorted(set(range(group_size)).difference(anchors)), king_count - len(anchors)
+    indexes = ((step_number + index * len(others) // count) % len(others) for index in range(count))
+    return tuple(sorted([*anchors, *(others[index] for index in indexes)]))

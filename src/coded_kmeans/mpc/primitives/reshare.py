@@ -51,7 +51,7 @@ class _DegreeReduction:
             assert shares is not None
             input_pads, output_pads = await exchange.compute(session, lambda: [take() for take in self._pad_sources])
             own_inbox = output_pads.own_inbox
-            if session.position in exchange.get_kings(input_pads):
+            if session.position in exchange.get_kings(step, input_pads):
                 session.start_background_task(self._serve_as_king(session, step, input_pads, output_pads))
             await exchange.send_to_kings(session, step, input_pads, shares)
         if self._first_receiver not in session.members:

@@ -41,7 +41,7 @@ def open_slots(values: Sharing, slot_map: SlotMap = keep_slots, pool_type: type[
 
     async def run(session: Session, step: Step, shares: Array) -> list[Array | None]:
         pads = await exchange.compute(session, take_pads)
-        if session.position in exchange.get_kings(pads):
+        if session.position in exchange.get_kings(step, pads):
             session.start_background_task(serve_as_king(session, step, pads))
         await exchange.send_to_kings(session, step, pads, shares)
         return [await exchange.receive_stripes(session, step, row_count=group.slot_count)]

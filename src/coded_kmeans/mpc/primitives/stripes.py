@@ -72,9 +72,9 @@ class StripeExchange:
         """Append a hop from every king to all workers but the dealing anchors. Its pads have the stripes' degree."""
         return self._declare_hop(self.king_count, self.group.size, self.stripe_degree)
 
-    def get_kings(self, pads: Pads) -> Points:
+    def get_kings(self, step: Step, pads: Pads) -> Points:
         """Return the positions of the kings, for the `pads` of the first hop."""
-        return select_kings(self.group.size, pads.anchors, self.king_count)
+        return select_kings(self.group.size, pads.anchors, self.king_count, step.number)
 
     async def send_to_kings(self, session: Session, step: Step, pads: Pads, shares: Array) -> None:
         """Send each king `width` combinations of the stripes of this worker's `shares` and of its pads.
@@ -82,7 +82,7 @@ class StripeExchange:
         A king that has answered needs nothing more, so a worker that is behind sends very little.
         """
         answered = session.inboxes[step.get_tag(FROM_KINGS)].messages
-        all_kings = self.get_kings(pads)
+        all_kings = self.get_kings(step, pads)
         kings = sorted(set(pads.receivers).intersection(all_kings).difference(answered))
 
         def encode_stripes() -> list[tuple[int, Array]]:
@@ -90,9 +90,8 @@ class StripeExchange:
             stripes = split_rows(shares, self.width, self.stripe_count)
             dense_points = code.worker_points[:count] + all_kings[bisect.bisect_left(all_kings, count + len(stripes)) :]
             multiply = functools.partial(code.field.matmul, bit_transposed=self._bit_transposed)
-            dense = multiply(
-                code.get_stripe_encoder(pads.anchors, dense_points, len(stripes)), [*pads.shares, *stripes]
-            )
+            encoder = code.get_stripe_encoder(pads.anchors, code.worker_points, len(stripes))
+            dense = multiply(encoder[list(dense_points)], [*pads.shares, *stripes])
             rows = [king - count for king in kings if 0 <= king - count < len(stripes)]
             offsets = code.get_stripe_offsets(len(stripes))[rows]
             sums = multiply(offsets, dense[:count], addends=[stripes[row] for row in rows])
