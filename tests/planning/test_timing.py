@@ -73,6 +73,14 @@ def test_frames_cost_cpu_time_in_the_worker_and_in_the_network():
         assert changed.predict_seconds(small_frames) > 2 * changed.predict_seconds(PASS)
 
 
+def test_fewer_frames_shorten_a_hop_of_the_start_but_not_the_delay_between_sites():
+    full, reduced = (Cost(0, 100 * frame_count, 0, 100) for frame_count in (135, 27))
+    assert MACHINE.predict_start_seconds(full, GROUP) == pytest.approx(100 * MACHINE.hop_seconds)
+    assert MACHINE.predict_start_seconds(reduced, GROUP) == pytest.approx(37.6 * MACHINE.hop_seconds)
+    distant = replace(MACHINE, hop_seconds=MACHINE.hop_seconds + 0.015, delay_seconds=0.015)
+    assert distant.predict_start_seconds(reduced, GROUP) == pytest.approx(37.6 * MACHINE.hop_seconds + 1.5)
+
+
 def test_the_idle_time_occurs_once_per_pass():
     one, two, many = (MACHINE.predict_seconds({BATCH: count}) for count in (1, 2, 25))
     assert two < 2 * one and many == pytest.approx(one + 24 * (two - one))

@@ -183,6 +183,11 @@ def test_faults_do_not_change_the_centers(faults):
     check_seeding(CHECKED_GROUP, parameters, create_uploads(parameters, [12, 12]), faults, round_count=1)
 
 
+def test_few_kings_give_the_same_centers_under_all_faults():
+    parameters = create_job(2).parameters
+    check_seeding(GroupParameters(12, 1, 1, 2), parameters, create_uploads(parameters, [12, 12]), ALL_FAULTS)
+
+
 def test_pivot_owner_that_stops_does_not_change_the_centers(monkeypatch):
     """Only a task without masks has owners."""
     monkeypatch.setattr("tests.starts.support.SeedTask", functools.partial(SeedTask, uses_masks=False))

@@ -188,7 +188,7 @@ def predict_job(
     paused, fast = (job.predict_seconds(each, pauses) for each in (machine, machine.replace_link()))
     upload_seconds, validation_seconds = _predict_upload_seconds(workload, machine)
     seeding_seconds, reseeding_seconds = (
-        sum(task_count * machine.predict_lockstep_seconds(cost) for cost, task_count in stages)
+        sum(task_count * machine.predict_start_seconds(cost, cluster.group) for cost, task_count in stages)
         for stages in (workload.predict_seeding(), workload.predict_reseeding())
     )
 

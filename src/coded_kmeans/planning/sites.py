@@ -67,6 +67,7 @@ def limit_machine(machine: Machine, loads: Sequence[SiteLoad], group_size: int, 
         uplink_bytes_per_second=rate,
         site_worker_count=min((sum(load.member_counts) for load in loads), default=1),
         hop_seconds=machine.hop_seconds + one_way_seconds,
+        delay_seconds=one_way_seconds,
     )
 
 

@@ -22,6 +22,8 @@ NETWORK_FRAME_BYTES = 2**15
 """Outside the worker's process, a frame costs as much CPU time as this many further bytes."""
 IDLE_CPU_FRACTION = 0.45
 """The local work at both ends together, relative to a worker's CPU time for one attempt."""
+KING_HOP_FRACTION = 0.22
+"""The part of a hop that remains without a worker's own frames: those of the kings (journal/few-kings.md)."""
 PAUSE_SLOWDOWN = 0.5
 """The relative extra time while S members of a group are paused. It is proportional to the square of their number."""
 RUNS_PER_WORKER = 2.4
@@ -73,6 +75,8 @@ class Machine:
     """What it sends while its site's uplink is full."""
     site_worker_count: int = 1
     """The workers that share that uplink."""
+    delay_seconds: float = 0.0
+    """The part of `hop_seconds` that is the distance between sites."""
 
     @property
     def maximum_bytes_per_second(self) -> float:
@@ -137,6 +141,12 @@ class Machine:
         """Return the time for one attempt without slices, whose hops, traffic and local work do not overlap."""
         byte_seconds = 1 / self.maximum_bytes_per_second + self.worker_core_seconds_per_byte
         return cost.hop_count * self.hop_seconds + cost.sent_bytes * byte_seconds
+
+    def predict_start_seconds(self, cost: Cost, group: GroupParameters) -> float:
+        """As `predict_lockstep_seconds`, for a task whose hops with few kings have fewer frames than `hop_seconds`."""
+        full_hop_count = cost.message_count / (group.size - group.privacy_threshold)
+        saved_hop_count = (1 - KING_HOP_FRACTION) * max(cost.hop_count - full_hop_count, 0)
+        return self.predict_lockstep_seconds(cost) - saved_hop_count * (self.hop_seconds - self.delay_seconds)
 
 
 @dataclass(frozen=True)
