@@ -67,7 +67,7 @@ def test_much_delayed_release_needs_the_check_of_further_answers(monkeypatch):
     """The second computation, the check of stripes and the awaited surplus answer would detect the same errors."""
     monkeypatch.setattr(programs, "_create_program", lambda group, _: Program(group))
     monkeypatch.setattr(StripeExchange, "_verify_stripes", lambda *_: None)
-    omit_surplus_answer = {"max(session.group.surplus_count, 1)": "session.group.surplus_count"}
+    omit_surplus_answer = {"max(code.group.surplus_count, 1)": "code.group.surplus_count"}
     monkeypatch.setattr(attempts, "STALL_SECONDS", STALL_SECONDS)  # A run without errors is silent for over 0.3 s.
     monkeypatch.setattr(scenarios, "_get_scenario", functools.cache(scenarios._get_scenario.__wrapped__))
     with plant_bug(receive_codeword, omit_surplus_answer):
