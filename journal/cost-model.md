@@ -173,3 +173,24 @@ I scaled all three CPU times by about 0.88. The scheduler's and the early batche
 With the default options, for 600 million rows on 300 machines with 12,288 MiB and 15 workers paused: 237 s for a pass with masks, and 547 s without.
 
 They took 244 and 429 s. [full-size-slices.md](full-size-slices.md#the-error-of-plan) has the prediction for that run's network, and why `UNMASKED_PASS_FACTOR` was then deleted.
+
+## Calibration for engines
+
+For the [run with engines](full-size-table.md), `plan` was 28% too short with masks and 16% without. On 20 machines it had been up to 42% too long.
+
+| Constant | Before | Now | Source |
+|---|--:|--:|---|
+| Worker, core-s per GB | 5.3 | 4.1 | That run's two passes took a worker 438 and 627 core-seconds, for 31 and 65 GB in 594,000 and 686,000 frames. Two equations give 4.1 s per GB and 523 µs per frame. |
+| Per frame, µs | 120 | 450 | The same, less an assumed 14% for [polling at intervals](cycles-per-byte.md#polling-at-intervals) and fewer concurrent batches |
+| Of the worker's time, on event loops | 1.95 | 3.0 | Three quarters, as in that run |
+| `PAUSE_SLOWDOWN` | 1 | 0.5 | Emulated sites kept 0.62 to 0.70 of their rate with S paused, and 0.94 with 5%. The factor was 1.25 for the main job, and is now 1.13. |
+
+No constant was fitted to the passes' durations. With 523 µs the model gives 247 and 410 s for the measured 297 and 482, and 268 and 437 s with the 3.5 cores that the hypervisor left.
+The same constants would overestimate release 0.3.0 by 39 and 21%, so the cost of a frame is no property of the machine alone.
+
+| Prediction for 8 cores, 19,660 MiB and 10 Gbit/s, 5% paused, 20 iterations | With masks | Without |
+|---|--:|--:|
+| The default CPU times | 25 min | 40 min |
+| About those of the loopback benchmark: 2.9 s per GB, 2 of them on the loops, and 125 µs per frame | 15 min | 28 min |
+
+`plan` takes about 7 CPU seconds for a group of 150. I suspected the cache of `build_shallow_conversion_circuit`, but it has only two misses. Two thirds of the time compile 26 distinct circuits.

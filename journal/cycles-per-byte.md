@@ -76,3 +76,47 @@ Single runs on the AMD machine. The loopback variants ran at the same time on se
 The libraries contain the path of their configuration and modules. By default that is the build directory, which another user of a bank's host might be able to create,
 so it is relocated below `/etc/coded-kmeans`. The host's own `openssl.cnf` is not read, because a distribution's file can have options that only its patched OpenSSL accepts.
 The price is that the host's security updates do not reach the wheel.
+
+## Second round: where the time goes
+
+`benchmarks/profile_summary.py` divides a `perf` profile. All three profiles are of commit 39d6231. The jobs' are from the seal on, on 32 idle virtual cores of an AMD EPYC without GFNI and AVX-512.
+The loopback worker's is of three shared cores with them. No run waited for a disk or a link: idle time is all waiting for other workers, the tail included.
+
+| % of the cores' time | 8 workers | 48 workers | Loopback |
+|---|--:|--:|--:|
+| The interpreter and numpy | 25 | 30 | 19 |
+| Field kernels | 15 | 19 | 29 |
+| Seeds and checksums | 4 | 4 | 3 |
+| Copies and the allocator | 11 | 12 | 13 |
+| The TLS cipher; the rest of the transport | 7; 3 | 6; 3 | 7; 4 |
+| The kernel's socket copies; its other work | 4; 9 | 3; 9 | 4; 11 |
+| Zeroing and first touches of pages | 13 | 5 | 4 |
+| Idle | 10 | 9 | 7 |
+| Core-seconds per GB | 12.7 | 11.2 | 4.05 |
+
+The prototype's floor was 1.35 core-seconds per GB. The jobs are far above it because of their frames. Their first passes took 20 and 47 s, and their last ones, which have no sums, 11 and 30 s.
+With 8 workers, the first 7 s are mostly first touches of 33 GB. In the loopback worker, the zeroed pages are those of socket buffers.
+
+| Change or trial | Result |
+|---|---|
+| **Slices of up to eight periods instead of four** | 8 workers: 118 to 97 core-µs per row-pass, side by side on the same cores. Sixteen periods gave 99, with 17% more memory. A group of 150 is limited by its memory first. |
+| Kernels of up to 64 MiB on the event loop | 114 against 118. Not adopted: they would delay every run of the lane. |
+| tcmalloc or mimalloc, preloaded | 780 and 802 core-ns per row against 792, with three batches in one engine. `_int_malloc` had 6% at full size, but no allocator gains it back. |
+| Trimming Python's path | Not built. A follower's step makes about 250 calls, and no Python function has more than 2.3% of a batch. |
+| Our own TLS record layer | Not built. It would save at most 5.5% for OpenSSL's four copies and 3% for its bookkeeping, and put our code between the keys and every share. |
+| Passing masks to engines without TLS | Not built. The worker process had under 5% of a pass with masks, its reading and checksums included. |
+
+### Polling at intervals
+
+At full size an engine was busy for a third of the time, and a frame cost about 520 µs, against about 150 in the loopback benchmark. That benchmark delivers a step of all runs at once.
+A real engine wakes for each frame, and I suspected cold caches. A run's step took 430 ms there, so a few ms of delay cost little.
+
+Ten real workers with two engines and capped links ran side by side with fixed intervals. Their steps took about 330 ms, and their links were the limit. Each figure is one verified job.
+
+| Interval, ms | Frames per wakeup, estimated | Core-µs per row-pass | Job, s |
+|--:|--:|--:|--:|
+| 0; 10; 30 | 1; 1; 3 | 241; 245; 219 | 63.5; 64.3; 65.4 |
+| 0; 15; 40 | 1; 1.5; 4 | 241; 227; 202 | 138; 141; 146 |
+
+An engine now waits for 8% of a step, times its idle fraction. A busy one never waits, nor one that is reading objects. With about 24 runs per engine that rule gained nothing, 266 against 261, so it needs 32.
+The main job has 100 to 240, and so 3 to 8 frames per wakeup. **The gain at that size is inferred from the table, and not measured by itself.** In the loopback benchmark it changes nothing: 942 core-ns per row against 933.

@@ -188,3 +188,36 @@ That is 0.62 of the link for both. Without pauses it gives 75 and 50 s.
 An optimistic projection gave 26 minutes for the main job without masks and 15 with them, where `plan` gave 42 and 24.
 
 A group of 20 did not show the cost of smaller batches in a group of 150. [At full size](full-size-table.md#findings), passes on four cores were slower than before engines.
+
+## Larger batches
+
+[At full size](full-size-table.md), engines made a pass with masks slower: 297 s against 244, at twice the CPU time per row. Four lanes had cut the batches to 12.5 million rows, and ten ran at once.
+`benchmarks/loopback_worker.py masks --engines 1` separates the two causes. The variants ran side by side, once each.
+
+| Million rows per batch | Concurrent batches | Core-ns per row |
+|--:|--:|--:|
+| 12.5 | 3 | 792 |
+| 12.5 | 1 | 699 |
+| 18.7 | 2 | 700 |
+| 25 | 1 | 629 |
+
+So concurrency costs 13% and the smaller frames 11%. The rest of the factor of two is not reproduced here; [wakeups](cycles-per-byte.md#polling-at-intervals) are one part.
+Another is the heap: the workers stayed near 80% of their budget, so they kept releasing pages and touching them again, for about 7% of their samples. The fullest was 1% over its budget, so that threshold stays.
+
+Two rules had made the batches small. Each was sized with a spare epoch of its own, although admission shares two among all. And a job with masks had the batches of a job without, which need half as much memory again.
+
+| Counted for the main job | Batches per group | Frames per 1,000 rows, before | Now |
+|---|---|--:|--:|
+| 4 lanes, 9,830 MiB, with masks | 24, now 12 | 297 | 167 |
+| The same without | 24, now 20 | 343 | 330 |
+| 8 lanes, 19,660 MiB, with masks | 24, now 16 | 297 | 209 |
+| The same without | 24, now 16 | 343 | 240 |
+
+A batch that lacks its masks then needs more memory, and at least three quarters of the lanes still have one.
+
+**The queueing model disagrees for four lanes.** It predicts 228 s for the larger batches against 186, with 25% less time on the event loops. For eight lanes it predicts 48 s for both.
+It gives each lane a core of its own, so it lacks the limit that the real machines had, and it is 37% too fast for the measured pass.
+
+Fewer and wider slices would save more frames: 58 instead of 96 per batch save a quarter, for 3% more bytes. In the model the leaders' engines then become the limit, and a pass takes 55 s instead of 48. They were not adopted.
+
+A real cgroup with a CPU quota of 2.5 cores gives 2.5. A real memory limit and a kernel's OOM kill remain unchecked.
