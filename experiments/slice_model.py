@@ -211,6 +211,7 @@ class Model:
         loop_costs = np.array([60e-6, 5e-3, 3e-6 * options.blocks]) * cpu * options.loop_factor
         values = [*values, *loop_costs, options.replay_factor, self.site_size, options.seed_departed, options.lanes]
         values += [standby.FIRST_STANDBY_STEP if options.spare_followers >= 0 else -1, options.spare_followers]
+        values += [options.loop_cores]
         arrays = values, np.column_stack([replies, dealt, *costs * cpu]), workers
         self.core.configure_model(*(np.array(each, float).tobytes() for each in arrays))
         self.uplink_rate = options.uplink_megabits * TCP_PAYLOAD_BYTES_PER_MEGABIT
@@ -383,6 +384,7 @@ def create_parser() -> argparse.ArgumentParser:
         ("run-memory-fraction", 0.0, "of a batch's memory, which is freed as its runs finish"),
         ("starting-limit", 99, "batches of all lanes in their first steps; production has no limit"),
         ("lanes", 1, "each with an event loop per worker"),
+        ("loop-cores", np.inf, "that a worker's event loops share"),
         ("fills-lanes", 1, "0: the number of batches is not a multiple of the lanes"),
         ("link-factor", 0.9, "multiplies the rates of plain TCP"),
         ("cpu-factor", 1.0, "multiplies all CPU times"),

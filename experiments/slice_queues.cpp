@@ -16,7 +16,7 @@ enum { REPLY = 0, REQUEST = 1, SHARES = 2, SEEDS = 4, PADS = 8 };
 struct Options {
     double size, quorum, seed_count, step_count, request_window, frames_per_missed_step, delay_ticks;
     double receive_seconds, send_seconds, start_seconds, replay_factor, site_size, seeds_departed_workers, lane_count;
-    double first_standby_step, spare_count;
+    double first_standby_step, spare_count, loop_core_count;
 } options;
 struct Step { double reply_bytes, dealt_bytes, apply_seconds, seed_seconds, reply_seconds, leader_seconds; };
 struct Frame { int run; float bytes; short sender, receiver, step; char flags, pending_links, lane; };
@@ -294,9 +294,14 @@ int advance_time(int tick_count, int *output) {
         for (int position = 0; position < group_size; position++) {
             Worker &worker = workers[position];
             if (worker.is_paused) continue;
+            // The busy loops share the worker's cores equally.
+            double busy_count = ranges::count_if(worker.loops, [](const Loop &loop) {
+                return loop.credit < 0 || !loop.inbox.empty() || !loop.queue.empty();
+            });
+            double core_share = min(1.0, options.loop_core_count / max(busy_count, 1.0));
             for (Loop &loop : worker.loops) {
                 for (int id : loop.computing_runs) runs[id].compute_seconds -= TICK;
-                for (loop.credit += TICK; loop.credit > 0;) {
+                for (loop.credit += TICK * core_share; loop.credit > 0;) {
                     double seconds = run_task(position, loop) * worker.slowness;
                     worker.busy_seconds += seconds;
                     loop.credit = seconds ? loop.credit - seconds : 0;

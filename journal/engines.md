@@ -215,8 +215,17 @@ Two rules had made the batches small. Each was sized with a spare epoch of its o
 
 A batch that lacks its masks then needs more memory, and at least three quarters of the lanes still have one.
 
-**The queueing model disagrees for four lanes.** It predicts 228 s for the larger batches against 186, with 25% less time on the event loops. For eight lanes it predicts 48 s for both.
-It gives each lane a core of its own, so it lacks the limit that the real machines had, and it is 37% too fast for the measured pass.
+The effect on a pass is a **prediction** of the queueing model, with `--cpu-factor 2 --link-factor 1.2 --lanes 4`. That gave each lane a core of its own, and was 37% too fast for the measured pass.
+With `--loop-cores 1.4`, a value chosen for that pass, the lanes share their cores, and it also has the measured rates and batch times.
+
+| Pass with masks, s | 24 batches | 16 | 12 |
+|---|--:|--:|--:|
+| A core per lane | 186 | | 228 |
+| Shared cores, two seeds | 307; 311 | 284; 278 | 269; 274 |
+| 8 lanes with a core each, links of 1 GB/s, `--cpu-factor` 0.6 and 1.2 | 48; 62 | 48; 64 | |
+
+So larger batches gain 12% where the cores are the limit. **Where neither cores nor links are, they lose**, because five batches leave lanes idle during their starts and tails.
+The model omits the caches and the tunnel's cost per frame, which both favor the larger batches. It does not predict a return to the 244 s of release 0.3.0.
 
 Fewer and wider slices would save more frames: 58 instead of 96 per batch save a quarter, for 3% more bytes. In the model the leaders' engines then become the limit, and a pass takes 55 s instead of 48. They were not adopted.
 
