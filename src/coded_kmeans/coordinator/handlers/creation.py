@@ -15,7 +15,7 @@ from coded_kmeans.api.requests import INITIAL_CENTERS_KEY, CreateJob
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.masks.next_jobs import measure_earlier_preparation
 from coded_kmeans.coordinator.reconfiguration.publication import check_no_target
-from coded_kmeans.coordinator.state.audit import create_entry
+from coded_kmeans.coordinator.state.audit import Records, create_entry
 from coded_kmeans.coordinator.state.catalog import (
     CREATION_KEY,
     JOB_PREFIX,
@@ -210,17 +210,17 @@ async def insert_job(
     details |= {"source_job_id": job.warm_start.source_job_id} if job.warm_start else {}
     details |= {"minimum_holder_count": job.minimum_holder_count} if job.minimum_holder_count > 1 else {}
     while True:
-        fence, (_, revision) = await asyncio.gather(
-            read_request_fence(context, format_name_fence_key(job.name or ""), request_revision),
-            catalog.read(CREATION_KEY, float),
-        )
-        await _check_name(context, job.job_id, job.name, confirm_name)
-        conditions = {key: 0, tombstone_key: 0} | ({CREATION_KEY: revision} if job.name else {})
-        entry = create_entry(context, creator, "create", job.job_id, **details)
-        if fence.is_stale and await catalog.store.get(key):
-            return
+        conditions, fence_records = {key: 0, tombstone_key: 0}, Records()
         if job.name:
-            conditions, entry = conditions | fence.conditions, entry | fence.create_records()
+            fence, (_, revision) = await asyncio.gather(
+                read_request_fence(context, format_name_fence_key(job.name), request_revision),
+                catalog.read(CREATION_KEY, float),
+            )
+            await _check_name(context, job.job_id, job.name, confirm_name)
+            if fence.is_stale and await catalog.store.get(key):
+                return
+            conditions, fence_records = conditions | {CREATION_KEY: revision} | fence.conditions, fence.create_records()
+        entry = create_entry(context, creator, "create", job.job_id, **details) | fence_records
         is_written = await catalog.write(
             conditions, {key: job, CREATION_KEY: job.created_at, REPORTED_PREFIX + job.job_id: False, **entry}
         )
