@@ -41,6 +41,9 @@ Five of the first or two of the second make a link *silent*. A partition of two 
 The margin subtracts a greedy vertex cover of the failing links, because the scheduler omits one end of each. It is exact for a partition and for isolated workers.
 The scheduler's own margin stays without links: it decides pauses and leases, and connections are missing for a moment after every restart.
 
+An engine starts with its first plan. With 300 workers, the margin was -113 for the first seconds of the first job, while those lanes connected. A delay of 5 s before a lane reports missing links
+also hid a link that had been refused, so it was dropped. The lane would have to tell a first dial that is still running from one that has failed.
+
 ## Cost at 1,000 workers
 
 CPU time of the functions on written heartbeats, in six groups:
@@ -83,6 +86,9 @@ shorter than predicted. That is the +18% of the second job, and it was at most 7
 
 Omitting that prologue is right only if later batches start early. In a simulated job in which they did not, the first pass counted as 4.5 s and the later ones as 5.5 to 6.2 s.
 The lower median of two samples took the first, and the estimate was up to 15.2% too low. The first pass is now a sample only until there is another, and the largest error there is 10%.
+
+Bytes alone also mispredict the main job where CPU time is the limit. In the [full-size run](full-size-table.md), the pass with masks took 0.62 of the time of the last pass without, for 0.55 of its bytes.
+With the price of a frame that already sizes the batches, 16 KiB, the predicted ratio is 0.62. The estimate now uses it, unless the inventory's uplinks limit the job.
 
 A first version extrapolated a running update without limit. A job that paused in the first update that a restarted coordinator saw was then predicted to need 8 hours for 500 iterations of 0.3 s.
 
