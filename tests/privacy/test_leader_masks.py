@@ -9,7 +9,7 @@ import functools
 import numpy as np
 import pytest
 
-from coded_kmeans.circuits.comparators import RIPPLE, list_pair_counts
+from coded_kmeans.circuits.comparators import RIPPLE, build_sign_circuit, list_pair_counts
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.coding.rmfe import EMBED
 from coded_kmeans.fields.binary import BINARY_FIELD
@@ -206,8 +206,11 @@ def test_top_bit_leaks_without_the_pad_of_its_product(monkeypatch, measure_mask_
     assert measure_mask_leak(BINARY_FIELD) > 0
 
 
-@pytest.mark.parametrize("first_run_length", [RIPPLE, 2], ids=["ripple", "shallow"])
+@pytest.mark.parametrize("first_run_length", [RIPPLE, 1], ids=["ripple", "shallow"])
 def test_each_comparator_reveals_nothing(monkeypatch, measure_mask_leak, first_run_length):
+    """At this width, a longer first run would give the ripple's gates."""
+    layers = build_sign_circuit(WORD_BITS - 1, first_run_length).layers
+    assert (max(layer.product_count for layer in layers) == 1) == (first_run_length == RIPPLE)
     monkeypatch.setattr(comparisons, "choose_first_run_length", lambda *_: first_run_length)
     assert measure_mask_leak(BINARY_FIELD) == 0
 

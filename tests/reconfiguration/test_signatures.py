@@ -37,6 +37,11 @@ def sign(cluster, tmp_path):
     return CertificateAuthority.load(tmp_path / "ca.crt", tmp_path / "ca.key").sign_configuration
 
 
+def add_spare(cluster):
+    addresses = *cluster.worker_addresses, "localhost:1"
+    return cluster.create_successor(worker_addresses=addresses, added_worker_count=cluster.added_worker_count + 1)
+
+
 def change_threshold(cluster, privacy_threshold):
     return cluster.add_target(privacy_threshold, 1, cluster.shape.groups).apply_target()
 
@@ -64,11 +69,11 @@ def confirm_workers(directory, served_cluster, shape_number, name="a"):
 
 
 def test_client_follows_a_signed_change_and_keeps_it(cluster, sign, tmp_path):
-    later = sign(change_threshold(cluster.add_workers(["localhost:1"]), 3))
+    later = sign(change_threshold(add_spare(cluster), 3))
     assert confirm_workers(tmp_path, later, later.shape_number) == later
     configurations = ProfileConfigurations(load_profile(tmp_path, "a"))
     assert configurations.load_latest() == later
-    earlier = encode_configuration(sign(cluster.add_workers(["localhost:1"])))
+    earlier = encode_configuration(sign(add_spare(cluster)))
     assert configurations.follow_if_later(later, earlier, "a coordinator") is later
 
 
@@ -142,7 +147,7 @@ def test_process_restarts_with_the_configuration_that_it_adopted(cluster, sign, 
 
 def test_edited_group_of_a_reconfigured_cluster_is_refused_without_any_stored_copy(cluster, sign, tmp_path):
     """An added member would get the secrets' points from a repair."""
-    later = sign(cluster.add_workers(["localhost:1"]))
+    later = sign(add_spare(cluster))
     (tmp_path / "workers/0/config.stored").unlink()
     write_config(tmp_path / "cluster.toml", later)
     assert load_worker_files(tmp_path).is_stored

@@ -125,14 +125,6 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
         number = self.configuration_number + 1
         return msgspec.structs.replace(self, configuration_number=number, signature="", **changes)
 
-    def add_workers(self, addresses: Sequence[str], operators: Sequence[str] = ()) -> Self:
-        """Return the next configuration, in which these workers are spares."""
-        return self.create_successor(
-            worker_addresses=(*self.worker_addresses, *addresses),
-            worker_operators=(*self.worker_operators, *operators),
-            added_worker_count=self.added_worker_count + len(addresses),
-        )
-
     def add_target(
         self,
         privacy_threshold: int,

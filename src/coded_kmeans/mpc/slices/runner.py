@@ -219,6 +219,7 @@ class _Runner:
         self._session.channel.send(tag, frames.messages, self._program.exchanges[frames.step].stage)
 
     def _receive_packed_frame(self, sender: int, header: bytes, payload: Payload) -> None:
+        """Only runs with leader masks pack frames. They have E >= 1, so no checksum follows a reply."""
         _, step, flags = HEADER.unpack(header)
         if flags & (REPLY | SHARES):
             saved_bytes = self._saved_reply_bytes if flags == REPLY else self._saved_dealing_bytes
