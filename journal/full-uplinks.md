@@ -58,6 +58,9 @@ A slice now keeps about 250 blocks, and 180 are counted at 4% more. So eight bat
 | Leader masks, without standby, packing and overlap | 108; 100; 105 | 1.35 | 11,430 | 1,164 | 0.54 to 0.58 | 28 to 31 |
 | 8da93126: all three, with the small slices | 106; 97; 101 | 1.40 | 12,130 | 1,243 | 0.59 to 0.64 | 39 to 44 |
 
+That misses the target of 1.5 at this size. The [earlier series](arithmetic-tournament.md#real-processes), at 16 Mbit/s, gave 1.8, because 1244745 repeated more runs there.
+**The larger slices came after these runs, and have not been timed.** Standby and packing have no timing of their own either: [their gains](standby.md) are counted and predicted.
+
 Passes of 40 s have the same update of 6 s and the same round trips as long ones. At 6 Mbit/s, one run each took 962 s at 0.73 of the uplinks before these changes, and 855 s at 0.83 with the small slices.
 Those two shared four cores.
 
