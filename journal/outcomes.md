@@ -62,6 +62,18 @@ and 12 of 99 in a validation. A worker recovers its stripes from exactly Q kings
 The same run showed that a wrong deal can falsify a single attempt's verdict on a valid upload at E = 0, with and without outcomes. The coordinator already requires a second attempt for that reason.
 `test_wrong_message_in_any_stage_gives_no_wrong_output[validate]` counts such a verdict as wrong, and passes only because its seed draws none. The test of outcomes therefore injects into the validation's new stage only.
 
+## Time
+
+docs/outcomes.md has the measurement: the last pass gains 1.1 s and the statistics take 1.0 s, of 155 s. No run had stored masks, which shorten the passes but not the statistics, or more than 30 workers.
+Predicted from the programs for the main job, a batch of the last pass sends 1,381 MB per worker instead of 1,215, which is 0.6% of the night's bytes. The statistics have 431 hops and 2.7 MB, against an update's 353 and 2.0.
+
+If that matters, the conversion and the cipher, about half of the hops, need only the key, so they could run beside an earlier pass. That needs a further stored object, and was not built.
+
+## Fault schedules
+
+136 simulated schedules with outcomes, in which 443 faults started during the statistics, compared every download with the plain reference under the key that the shares decode to. One exceeded the
+simulator's limit of 60 CPU seconds, and passed in 68 without it. The schedules with stored masks come close to that limit with outcomes, so the tests use a directed history for masks instead.
+
 ## Adding clusters to a warm start
 
 Padding the source with empty centers fails twice: only four are reseeded per job, and a padded center can attract sampled rows. The added clusters are public, so they take the first rounds

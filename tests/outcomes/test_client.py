@@ -123,6 +123,15 @@ def test_other_value_is_refused_with_its_position_and_without_its_value(tmp_path
     assert str(value) not in str(error.value).rpartition(": row")[2]
 
 
+@pytest.mark.parametrize(
+    ("line", "message"), [("2,5,Y", "is an outcome, and is not 0, 1"), ("2,5kg,1", "remove units")]
+)
+def test_text_in_a_csv_file_is_refused_with_the_advice_for_its_column(tmp_path, line, message):
+    (tmp_path / "rows.csv").write_text(f"x0,x1,is_fraud\n1,4,0\n{line}\n3,6,1\n")
+    with pytest.raises(InvalidInputError, match=message):
+        scan_rows(tmp_path / "rows.csv")
+
+
 def test_missing_outcome_column_is_refused():
     with pytest.raises(InvalidInputError, match=r"columns \['is_fraud'\] are missing"):
         scan_rows(pa.table({"x0": [1], "x1": [2]}))

@@ -106,7 +106,8 @@ def open_job_sources(
         bounds = np.hstack([bounds, np.repeat([[0.0], [1.0]], parameters.outcome_count, axis=1)])
     if parameters.clip and not (is_upload and parameters.maximum_clipped_fraction <= 0.5):
         bounds = np.array(UNBOUNDED)  # A reading is valid even if most of its values are outside the bounds.
-    return open_sources(data, names, expected_column_digest, nullable_indexes, bounds, is_single_pass=not is_upload)
+    arguments = data, names, expected_column_digest, nullable_indexes, bounds
+    return open_sources(*arguments, is_single_pass=not is_upload, outcome_count=parameters.outcome_count * is_upload)
 
 
 def open_sources(
@@ -117,6 +118,7 @@ def open_sources(
     input_bounds: ArrayLike = UNBOUNDED,
     *,
     is_single_pass: bool = False,
+    outcome_count: int = 0,
 ) -> list[RowSource]:
     """Return the sources in row order. Among several files, those with a valid header and no rows are omitted.
 
@@ -128,7 +130,7 @@ def open_sources(
         sources = FileSources(paths)
         try:
             with report_path_errors():
-                _open_files(sources, counted, feature_names, nullable_indexes, input_bounds)
+                _open_files(sources, counted, feature_names, nullable_indexes, input_bounds, outcome_count)
         except InvalidInputError:
             if is_single_pass:
                 sources.check_unchanged(include_hidden_paths=False)
@@ -167,6 +169,7 @@ def _open_files(
     feature_names: Sequence[str],
     nullable_indexes: Set[int],
     input_bounds: ArrayLike,
+    outcome_count: int,
 ) -> None:
     """Append the sources of the listed files. Those with the same CSV options are checked together."""
     paths = list_paths(data)
@@ -181,7 +184,8 @@ def _open_files(
     for file in sources.files:
         options = _get_csv_options(file, csv_files, export)
         if (key := tuple(options.values())) not in openers:
-            openers[key] = FileOpener(feature_names, nullable_indexes, CsvContext(input_bounds=input_bounds, **options))
+            csv_context = CsvContext(input_bounds=input_bounds, outcome_count=outcome_count, **options)
+            openers[key] = FileOpener(feature_names, nullable_indexes, csv_context)
         try:
             sources.append(source := openers[key].open_file(file))
         except EmptySourceError:

@@ -34,6 +34,8 @@ class CsvContext:
     quoting: Quoting | None = None
     has_record_count: bool = False
     """If set, a line that is wrongly read or skipped fails the comparison with that count."""
+    outcome_count: int = 0
+    """The last of the selected columns are outcomes."""
 
     @property
     def format_advice(self) -> str:

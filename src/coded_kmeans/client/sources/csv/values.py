@@ -57,6 +57,8 @@ def convert_features(
     except pa.ArrowInvalid:  # Its message quotes the value, which is secret.
         is_invalid = np.asarray(texts.is_valid()) & ~match_fields(texts, _FLOAT_PATTERN)
         cause = f"is not a number such as -1234.5; remove units, and for thousands separators {context.format_advice}"
+        if context.outcome_count and not is_invalid[: (len(names) - context.outcome_count) * len(batch)].any():
+            cause = "is an outcome, and is not 0, 1, false or true"
         if (is_name := is_invalid & np.asarray(pc.is_in(fields, pa.array(names[-1:])))).any():
             is_invalid, cause = is_name, REPEATED_HEADER_CAUSE
         raise _locate_error(is_invalid, names, cause) from None
