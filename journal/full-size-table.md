@@ -7,6 +7,8 @@
    A rehearsal on 17 machines first checks the measuring tools on real interfaces and disks.
 2. **One group of 150 at several sites.** Does it finish 20 iterations with default settings, 30 ms, capped uplinks and 5% paused, while a site is lost, wiped and repaired?
    The machines allow eight sites, so it has eight of 18 or 19 workers, and the default S is 27.
+3. **One group of 150 with 150 million rows, after the first run's findings.** Do larger batches, interval polling and few kings lower the CPU time per row and shorten k-means++ on separate machines?
+   `plan` of commit 948914a gives 127 s for k-means++, 117 s for the pass with masks, and 185 s for the last pass without them, with the first run's network figures.
 
 **Prediction for the first, before the run.** With 206 MB/s, 20 ms per hop, four cores and 9,400 MiB, `plan` gives 200 s for the uploads and their validation, 121 s for k-means++, and 7.2 s for an update.
 With 15 paused, it gives 244 s for a pass with masks, 473 s without, and 413 s for the last pass.
@@ -132,6 +134,13 @@ With the measured ones, it gives -28%, -16%, -10%, +88% and -58%.
 | The target, for 8 cores and 10 Gbit/s | 15 min | 30 min |
 
 So this commit misses the target with masks on any network. The other one would need 90% of all cores for the whole time.
+
+## Eight sites
+
+### A first attempt
+
+Commit e8be299 ran with the machines' default packets of 60,000 bytes. A worker has 131 connections to other sites, and two such packets on each overflow the queue of a capped uplink. So 15% of the bytes were retransmitted.
+That is an artifact of the set-up, but it exposed [a bug](bugs/lease-moves-cancel-preparations.md): the group's lease kept moving, and no preparation finished after the uploads. The attempt was ended after seven minutes.
 
 ## Repeating it
 
