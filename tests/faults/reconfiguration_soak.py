@@ -1,6 +1,6 @@
 """Checks a history of nights on a local cluster whose groups change under random faults. CI does not run it.
 
-Usage: python -m tests.faults.reconfiguration_soak --output-directory DIR [--seed N] [--seconds N]
+Usage: python -m tests.faults.reconfiguration_soak --output-directory DIR [--seed N] [OPTION ...]
 
 The clients keep the files of configuration 0. At most one worker is down or unrepaired at a time, except in outages.
 """
@@ -11,12 +11,14 @@ import subprocess
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 import psutil
+import pytest
 
 from coded_kmeans.api.config import ClusterConfig, load_config
 from coded_kmeans.cluster.launcher import LocalCluster
@@ -24,6 +26,7 @@ from tests.cli.support import COMMAND, wait_until
 from tests.faults.checker import check_history
 from tests.faults.harness import TIMEOUT_SECONDS, FaultRun, is_successful
 from tests.faults.history import Recorder
+from tests.faults.patches import install_patches
 from tests.faults.site_soak import SiteWorkload
 from tests.faults.workload import WorkloadOptions, run_concurrently
 
@@ -173,7 +176,7 @@ class ReconfigurationRun(FaultRun):
             options += ["--consent", path]
         return ["cluster", "reconfigure", directory, *options]
 
-    def change_groups(self, target):
+    def change_groups(self, target, targets):
         """Interrupt the command, and repeat it. An interrupted command may have had another target."""
         status, choose = self._get_cluster_status(), self.generator.choice
         victim, earlier_shares = choose(sum(status.groups, ())), self._read_shares(status.worker_indexes)
@@ -184,7 +187,7 @@ class ReconfigurationRun(FaultRun):
         self.recorder.record_event("fault", action=f"change with {worker_fault.__name__}", target=target, index=victim)
         with worker_fault(victim):
             for _ in range(self.generator.randint(1, 3)):
-                arguments = self._list_arguments(target if self.generator.random() < 0.75 else choose(TARGETS))
+                arguments = self._list_arguments(target if self.generator.random() < 0.75 else choose(targets))
                 self.run_command(*arguments, maximum_line_count=self.generator.randint(1, 5))
                 if inject_fault := choose(faults):
                     inject_fault()
@@ -201,12 +204,22 @@ class ReconfigurationRun(FaultRun):
     def _has_equal_objects(self, group):
         return len({frozenset(path.parts[-2:] for path, _ in self._read_shares([index])) for index in group}) == 1
 
-    def run_nights(self, workload, deadline):
-        target = TARGETS[0]
-        while time.monotonic() < deadline:
+    def _change_spares_during_night(self, workload, worker_count):
+        """Each configuration ends the running attempts."""
+        with ThreadPoolExecutor(1) as executor:
+            night = executor.submit(self.require_operation, "last request", partial(is_successful, name="list_tasks"))
             workload.nights.release()
-            self.require_operation("end of the night", lambda operation: is_successful(operation, "list_tasks"))
-            self.change_groups(target := self.generator.choice([each for each in TARGETS if each != target]))
+            while not wait([night], self.generator.uniform(1, 12)).done:
+                worker_count += 1 if worker_count == sum(map(len, self._get_cluster_status().groups)) else -1
+                self.run_command("cluster", "reconfigure", self.cluster.directory, "--workers", worker_count)
+                self.recorder.record_event("counts", counts={"changes of the spares during a job": 1})
+        night.result()
+
+    def run_nights(self, workload, deadline, targets):
+        target = targets[0]
+        while time.monotonic() < deadline:
+            self._change_spares_during_night(workload, target.workers)
+            self.change_groups(target := self.generator.choice([each for each in targets if each != target]), targets)
             workload.read_all_results()
 
 
@@ -215,10 +228,14 @@ def run_command():
     parser.add_argument("--output-directory", type=Path, required=True, help="it keeps the history and the logs")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=600, help="no night starts after this time")
+    parser.add_argument("--workers", type=int, default=12, help="of the largest target")
+    parser.add_argument("--engines", action="store_true", help="run every sliced attempt in an engine")
     arguments = parser.parse_args()
+    if arguments.engines:
+        install_patches(pytest.MonkeyPatch(), ["use_engines"])
     directory = arguments.output_directory.resolve()
     options = [each for each in TARGETS[0].list_options() if not each.startswith("--groups")]
-    options += ["--holders", ",".join(HOLDERS), "--worker-memory", "16"]
+    options += ["--holders", ",".join(HOLDERS), "--worker-memory", "16", "--coordinators", "2"]
     subprocess.run([*COMMAND, "cluster", "init", directory / "cluster", *options], check=True, capture_output=True)
     shutil.copytree(directory / "cluster", directory / "clients")
     cluster = LocalCluster(directory / "cluster")
@@ -231,7 +248,8 @@ def run_command():
         try:
             run.run_command("cluster", "up", cluster.directory, "--detach")
             run.workload_future = executor.submit(workload.run_clients)
-            run.run_nights(workload, time.monotonic() + arguments.seconds)
+            targets = [each for each in TARGETS if each.workers <= arguments.workers]
+            run.run_nights(workload, time.monotonic() + arguments.seconds, targets)
             workload.request_stop()
             run.workload_future.result()
         finally:
