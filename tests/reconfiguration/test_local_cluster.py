@@ -9,6 +9,7 @@ from coded_kmeans import Client
 from coded_kmeans.cluster.directory import initialize_cluster
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.cluster.readiness import wait_until_ready
+from coded_kmeans.service.configuration_file import RETIRED_FILE_NAME
 from tests.cli.support import CommandRunner, assign_rows, compute_centers, wait_until, write_inputs
 from tests.faults.patches import install_patches
 from tests.support.configuration import read_files
@@ -132,3 +133,12 @@ def test_lower_threshold_needs_every_holder_also_for_retained_results(tmp_path):
         cluster.start()
         assert cluster.holder.get_cluster_status().privacy_threshold == 1
         cluster.assert_result(job_id)
+
+
+def test_worker_that_learns_of_its_retirement_at_its_start_does_not_fail_the_start(tmp_path):
+    options = {"worker_count": 5, "group_size": 4, "privacy_threshold": 1, "fault_threshold": 1}
+    with RunningCluster(tmp_path, **options) as cluster:
+        cluster.reconfigure("--workers", 4)
+        (marker_path := cluster.directory / "workers/4" / RETIRED_FILE_NAME).unlink()  # As in an earlier backup.
+        cluster.start()
+        assert marker_path.exists()

@@ -199,11 +199,11 @@ class LocalCluster:
         children: dict[LocalProcess, subprocess.Popen[bytes]] = {}
 
         def advance_process(process: LocalProcess) -> bool:
-            """Spawn `process` if necessary. Return whether it is ready."""
+            """Spawn `process` if necessary. Return whether it is ready, or has learned of its retirement."""
             if child := children.get(process):
-                if child.poll() is not None:
+                if child.poll() is not None and not _is_retired(process):
                     raise process.create_start_error(f"exited with status {child.returncode}")
-                return is_listening(process.listen_address)
+                return child.returncode is not None or is_listening(process.listen_address)
             if process.is_alive():
                 state = process.get_status().state
                 return state == "paused" or (state == "running" and is_listening(process.listen_address))
