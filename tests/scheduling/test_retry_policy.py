@@ -5,7 +5,9 @@ from random import Random
 
 import pytest
 
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
+from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.retry_policy import (
     GIVE_UP_COUNTS,
     RETEST_COUNT,
@@ -298,3 +300,10 @@ def test_validated_inputs_are_never_given_up():
 
 def test_invalid_upload_is_given_up_at_once():
     assert RetryPolicy(False).record_failure(Failure("invalid", ""), [Slack(range(SIZE), 15)], ()) == GiveUp()
+
+
+@pytest.mark.parametrize(("surplus_count", "expected_verdicts"), [(0, [None, GiveUp()]), (2, [GiveUp()])])
+def test_invalid_verdict_needs_a_second_attempt_without_surplus_answers(surplus_count, expected_verdicts):
+    policy = FaultHandler(None, 0, {}).create_policy(GroupParameters(SIZE, 15, 15, surplus_count), is_validation=True)
+    verdicts = [policy.record_failure(Failure("invalid", ""), [Slack(range(SIZE), 15)], ()) for _ in expected_verdicts]
+    assert verdicts == expected_verdicts
