@@ -230,3 +230,34 @@ The model omits the caches and the tunnel's cost per frame, which both favor the
 Fewer and wider slices would save more frames: 58 instead of 96 per batch save a quarter, for 3% more bytes. In the model the leaders' engines then become the limit, and a pass takes 55 s instead of 48. They were not adopted.
 
 A real cgroup with a CPU quota of 2.5 cores gives 2.5. A real memory limit and a kernel's OOM kill remain unchecked.
+
+## The targets, against 1244745
+
+Commit 7fdcf94 and 1244745 ran alternately on 32 otherwise idle virtual cores of an AMD EPYC **without GFNI**. The targets were set on one with it. Every job was verified. All runs are listed, in their order.
+
+| `benchmark`, 8 workers, 2 million rows | 1244745 | Now | Ratio | Target |
+|---|---|---|---|---|
+| Row-passes per second | 65,100; 74,000; 78,200 | 123,900; 146,400; 157,500 | 1.90; 1.98; 2.01 | **3: missed** |
+| Core-µs per row-pass | 182; 159; 150 | 229; 196; 182 | | |
+| First pass, s | 37.7; 31.0; 30.1 | 19.7; 15.8; 14.9 | 1.9; 2.0; 2.0 | |
+| Last pass, s | 22.2; 21.5; 19.8 | 11.0; 9.9; 9.3 | 2.0; 2.2; 2.1 | |
+| Peak MiB of a worker, of 5,120 | 2,570 to 2,670 | 4,490 to 4,640 | | |
+
+**What stands in the way: the cores are full.** About 29 of 32 are busy, against 12. A row-pass costs 22 to 26% more CPU time than in 1244745, whose 12 busy cores share less hardware and touch 40% less memory.
+Three times the median needs 144 core-µs with all 32 cores busy throughout, against 196. [The profile](cycles-per-byte.md#second-round-where-the-time-goes) has no part that large which could be removed:
+the interpreter is a quarter of it, and first touches of pages an eighth.
+
+| One worker of 150 on loopback | 1244745 | Now | Ratio | Target |
+|---|---|---|---|---|
+| MB/s on 4 cores | 339; 343; 377 | 638; 774; 807 | 1.9; 2.3; 2.1 | **1,800, or 3.5 times: missed** |
+| MB/s on 8 cores | 336; 349; 369 | 1,339; 1,508; 1,529 | 4.0; 4.3; 4.1 | **3,300, or 6.3 times: missed** |
+| Core-seconds per GB on 8 cores | 5.8; 5.7; 5.3 | 5.8; 5.0; 5.0 | | **2.0: missed** |
+
+Now is `benchmarks/loopback_worker.py direct --repeats 1`. 1244745 lacks it, and ran its prototype with three batches of the same size, which has no worker process and no disk.
+The two core counts ran at the same time, on separate cores. This benchmark checks its messages, but has no meaningful result to verify.
+With GFNI, IFMA and VAES, single runs beside other load gave 901 MB/s on 4 cores, at 3.8 to 4.2 core-seconds per GB.
+
+**What stands in the way: the cost per byte.** The rate doubles with the cores, 7.6 of 8 are busy, and 8 cores exceed the 1,175 MB/s of a 10 Gbit/s link. With GFNI, the field kernels, seeds, checksums, the cipher and the kernel
+alone take 2.3 core-seconds per GB. So 2.0 is out of reach even without the interpreter, OpenSSL's copies and the allocator. It needs fewer operations in the protocol, or a network stack without copies.
+
+Whole iterations on separate machines were not measured again at their target's size; [pass-tails.md](pass-tails.md#what-stands-in-the-way-of-088) has their limit. [cost-model.md](cost-model.md#calibration-for-engines) projects the night.
