@@ -59,7 +59,8 @@ A slice now keeps about 250 blocks, and 180 are counted at 4% more. So eight bat
 | 8da93126: all three, with the small slices | 106; 97; 101 | 1.40 | 12,130 | 1,243 | 0.59 to 0.64 | 39 to 44 |
 
 That misses the target of 1.5 at this size. The [earlier series](arithmetic-tournament.md#real-processes), at 16 Mbit/s, gave 1.8, because 1244745 repeated more runs there.
-**The larger slices came after these runs, and have not been timed.** Standby and packing have no timing of their own either: [their gains](standby.md) are counted and predicted.
+**The larger slices came after these runs, and have no such series.** One pair of runs with 8 workers on overloaded cores took 125 s against 207 s, which is only an indication.
+Standby and packing have no timing of their own either: [their gains](standby.md) are counted and predicted.
 
 Passes of 40 s have the same update of 6 s and the same round trips as long ones. At 6 Mbit/s, one run each took 962 s at 0.73 of the uplinks before these changes, and 855 s at 0.83 with the small slices.
 Those two shared four cores.

@@ -55,5 +55,5 @@ The model had predicted 880 s per pass for this case, of 680 allowed. Its timeli
 
 With the packing and the [earlier takeovers in a pass's tail](pass-tails.md), S = 25 gives 533 s, and 607 and 617 s with a site down and pauses of 30 s.
 
-Standby is what makes S = 25 cheap: it costs 1% after the cutoff, and 3% more preparation. A pass without leader masks costs about 4% more.
+Standby is what makes S = 25 cheap: it costs 1% after the cutoff, and 3% more preparation. A pass without leader masks costs about 4% more. With nine sites the rule gives 27 instead of 25, which loses the rotation code; that case was not modelled.
 The model has no copies of batches between the groups, which would narrow their gap of 30 to 60 s.
