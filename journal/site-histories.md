@@ -59,14 +59,22 @@ may be lost, or an earlier snapshot restored. The clients read throughout, and k
 |--:|---|--:|--:|--:|--:|
 | 1 | d0d5ccdb | 4 | 1, 3 | 544 | 0 |
 | 2 | 96c1c15e or later, with outcomes | 8 | 3, 7 | 786 | 0 |
+| 33 | 0451dabe, with `--workers 8 --engines`, two coordinators, and 18 changes of the spares during jobs | 11 | 4, 6 | 1,219 | 0 |
+
+Seed 33 first stopped at its sixth change, with a bug. A worker that was restored from a copy before its retirement exited at its start, as it should, and `cluster up` reported
+that as a failed start. It no longer does: `test_worker_that_learns_of_its_retirement_at_its_start_does_not_fail_the_start` failed before. The first two seeds had one coordinator and no changes during jobs.
 
 The first version killed the command after a random time. On busy cores it had often not started, so the kill now follows a random line of its output.
 
 By hand, from the documents: a cancelled job kept its 19 iterations and refused a retry, `participate` with the earlier files waited across a change, and a replaced worker was retired.
 Flags of 2, 0.5, -1, 1e-9 and null were refused with their position, and changed flags under the same name were refused.
 
+With bundles on loopback addresses, an operator above T and the retirement of the SQLite host were refused before any bundle was written. A dead host was replaced, and later added again over its old bundle.
+A member was reinstalled from its first bundle, and the only coordinator moved while the bank had the files of configuration 0. The result stayed identical.
+A new spare of an operator whose replaced worker had retired was refused as a replacement in that group.
+
 ## Not checked
 
-- Reconfigurations with bundles, operators, `--no-keys` or other etcd members.
+- Reconfigurations with etcd or `--no-keys`, and with bundles under random faults.
 - Engines and speculation at their real thresholds, and any group of more than 12.
 - Times. Once, a preparation of masks advanced little for 38 s after a short outage of two sites. That was not investigated.

@@ -23,6 +23,8 @@ and compares the downloads with the reference. Each cell is one run, of 8e3d7fb5
 | The same with a disk of the store before a loss of the metadata | Passed, also if it starts last. | Passed |
 | After the upgrade, a cancellation reaches one worker, the store is lost, and the job succeeds before that worker returns | | Listed as `undone` |
 
+On 68ca2e5f, which has `cluster reconfigure`, the first scenario, the first one with etcd and the last one passed from 0.4.0.
+
 The leak was found by reading the guard, and asking which workers can make each of its conditions true. The first five edits would not have shown it.
 The first run of that scenario from 0.3.0 failed in the script, which compared a job of seeding version 1 with the current version's reference.
 
