@@ -40,6 +40,7 @@ from coded_kmeans.api.worker_requests import (
     GetMetrics,
     ReadCenters,
     ReadLabels,
+    ReadStatistics,
     StoreShare,
     WorkerRequest,
 )
@@ -122,6 +123,7 @@ def build_request_matrix(cluster, job_id):
         (WORKER, StoreShare(UNKNOWN_JOB, "upload", TOKEN, "0" * 44), holder),
         (WORKER, StoreShare(UNKNOWN_JOB, "centers", TOKEN, TOKEN), admin),
         (WORKER, ReadCenters(job_id, 1), holder),
+        (WORKER, ReadStatistics(job_id, 1), holder),
         (WORKER, ReadLabels(job_id, 1, list_segment_names(cluster, HOLDER_A, job_id)), holder),
         (COORDINATOR, GetReconfigurationStatus(), admin),
         *((server, GetConfiguration(), clients) for server in (COORDINATOR, WORKER)),
