@@ -48,6 +48,7 @@ Of 78 rates, 77 were inside their 95% intervals.
 The adapted earlier checker ran for 508 s on d0d5ccdb, with 9 workers, a spare, engines and per-feature bounds, and with outages, replacements, and rollbacks and restores of etcd.
 Its 6 jobs had 146 downloads and 4 batches with leader masks. It reported two rules, both wrongly. A job that had failed at its cutoff ran after `job cancel` and `job seal --without`,
 which is documented. The patches' imports made each engine print a warning that is not JSON.
+A second run on 498993f6, with 7 workers and without etcd or outages, had 8 jobs, 122 downloads and 4 batches with leader masks, and reported only that warning.
 
 ## Reconfigurations
 
