@@ -142,6 +142,80 @@ So this commit misses the target with masks on any network. The other one would 
 Commit e8be299 ran with the machines' default packets of 60,000 bytes. A worker has 131 connections to other sites, and two such packets on each overflow the queue of a capped uplink. So 15% of the bytes were retransmitted.
 That is an artifact of the set-up, but it exposed [a bug](bugs/lease-moves-cancel-preparations.md): the group's lease kept moving, and no preparation finished after the uploads. The attempt was ended after seven minutes.
 
+### The run
+
+Commit 827b00f with that fix, **one run**, with packets of 4,500 bytes. 150 workers formed one group at **eight sites, not ten**, which is the most that these machines allow. T was 15, and S the default, 27.
+Each had one core without AVX-512, and `--worker-memory 2400`, because the default's floor of 5 GiB exceeds a machine's memory. The other settings were the defaults. Three sites also had a coordinator and an etcd member.
+`benchmarks/results/150-machines-sites.json` has the figures.
+
+| | This run | The main job's group |
+|---|---|---|
+| Rows | 1 million, in one batch per pass | 300 million |
+| Uplink | 2,100 Mbit/s per site, as 300 to each other site; 13.8 MB/s per worker | 41.7 MB/s per worker |
+| Round trip; paused | 30 ms; 8, a new set every 5 s | The same |
+
+The rows were scaled down 100 times further than the uplinks, so that 21 passes fit. The job was sealed with leader masks for three passes.
+One site, with 19 workers, a standby coordinator and an etcd member, was cut off during pass 1. Its processes were killed and its data deleted. It returned after 379 s, during pass 5.
+
+**All 20 iterations finished, 2,110 s after the seal. No attempt failed, and the job never paused.** The labels of all iterations and the final centers equal the reference.
+The release rule withheld the earlier centers, as in the reference. The wiped workers' rows were repaired within 44 s of their return, and all 150 held the labels of all 20 iterations at the end.
+
+![Traffic, busy cores, active runs and absent workers at eight sites](full-size-table-sites.png)
+
+The limit is the counted bytes at the capped rate, plus 15 ms for each hop of the start and the updates. Rows with several phases are means.
+
+| Phase | Count | s | Limit, s | Last led run: 50%; 90%; last | Runs; slices | Uplinks used, % |
+|---|--:|--:|--:|---|---|--:|
+| k-means++ | 1 | 547 | 210 | | | 25 |
+| Pass with leader masks | 1 | 38 | 6.5 | 30; 33; 38 | 124; 122 | 21 |
+| The same, in which the site was lost | 1 | 58 | 6.5 | 39; 52; 57 | 147; 122 | 14 |
+| The same, with the site down | 1 | 61 | 6.5 | 52; 56; 60 | 126; 122 | 21 |
+| Pass without masks, with the site down | 3 | 78 | 25 | 70; 74; 78 | 80; 56 | 37 |
+| The same, started before the repair had ended | 1 | 72 | 25 | 65; 69; 71 | 69; 56 | 39 |
+| The same, with all sites | 13 | 58 | 25 | 52; 55; 58 | 80; 56 | 57 |
+| Last pass | 1 | 44 | 22 | 40; 41; 43 | 85; 56 | 55 |
+| Update, with all sites; with one down | 15; 4 | 13.9; 17.2 | 4.6 | | | 1 |
+| Commit and downloads | 1 | 5.2 | | | | |
+| **From the seal to the last download** | | **2,110** | **769** | | | |
+
+| % of the machines' time, up to the 90% | k-means++ | With masks | Site down | Without masks | Site down | Update |
+|---|--:|--:|--:|--:|--:|--:|
+| Computing | 77 | 79 | 48 | 57 | 40 | 38 |
+| Sending | 4 | 1 | 4 | 17 | 14 | 0 |
+| On disk | 0 | 0 | 0 | 0 | 0 | 0 |
+| Paused | 5 | 5 | 5 | 5 | 5 | 5 |
+| Waiting for replies to its own runs | 0 | 5 | 25 | 2 | 8 | 0 |
+| For other leaders; the lost site counts here | 0 | 8 | 17 | 18 | 24 | 0 |
+| For inputs and pads | 0 | 2 | 1 | 2 | 8 | 0 |
+| For lockstep hops | 14 | 0 | 0 | 0 | 0 | 55 |
+
+| Request | Count | Median, s | 99th percentile, s |
+|---|--:|--:|--:|
+| Upload, beside preparations | 40 | 171 | 195 |
+| Status, before the seal; after it | 278; 1,777 | 0.13; 0.15 | 4.2; 0.54 |
+| Download | 40 | 2.4 | 4.1 |
+| Batch without masks; one of its runs | 18; 1,037 | 58; 41 | 80; 59 |
+| Repair | 155 | 1.3 | 10 |
+
+- **The cores were the limit, not the uplinks.** The tunnel and the kernel used 0.4 to 0.5 of the one core, and the hypervisor withheld 0.16. `plan` was 28 to 45% too low for the passes and the start, and right for the update.
+- **With a site down and 8 paused, the group kept 0.74 of its rate without masks, and 0.63 with them. The target of 0.8 is missed**, although both compare with 8 paused. Exactly S were absent, so every step waited for the slowest machine.
+- **The last leaders were paused ones**: 65 of 78 in the passes with all sites. 12 had taken over a slice.
+- **Repeated runs were 42% without masks.** The probable cause is that 56 slices count as an idle group, which repeats a run after a short pause. At full size they were 2.5%.
+- **The estimate of the remaining time** was 53 to 226% too long in the first four passes, and 32 to 41% during the next four, which the lost site had slowed. From the ninth on it was within 7%. The target of 15% after the first pass is missed.
+
+### The night at ten sites
+
+**This run cannot confirm the four hours, because its passes were too small to fill the uplinks.** The following is a projection. The main job's leader masks have a counted 12.2 kB per row.
+The first pass here sent 1.05 times its count. Full uplinks would then take 553 s per pass. The start, the updates and the downloads are taken from this run, at 900 s together.
+
+| Assumption | Night |
+|---|--:|
+| Full uplinks | 3.5 h |
+| 0.86 of the uplinks, the least that meets the target | 4.0 h |
+| A site down all night, with this run's loss of 0.74 to 0.63 | 4.6 to 5.4 h |
+
+The last row is pessimistic: concurrent batches would fill the waits, and ten sites leave a margin of about two workers where these left none.
+
 ## Repeating it
 
 [Performance](../docs/performance.md#repeat-a-run) has the commands. `tabulate.py` counts the programs, so it needs the package that ran.
