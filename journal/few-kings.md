@@ -52,3 +52,47 @@ The first line has the frame cost of the 300 machines, where two hops took 82 to
 
 Few kings lose at the largest size on slow uplinks, and tasks do not know the bandwidth. With 8 stripes, 32 kB took 33 ms in the first line, but 53 ms in the last, so I did not raise the price of a frame.
 `plan` takes 0.22 of a hop plus the rest in proportion to the frames, which fits the first line.
+
+## Measurements
+
+`python benchmarks/start_time.py 100 10 5`: 100 local workers on an idle 32-core machine, T = S = 10, 5 paused, three alternating runs. Every warm start equalled the reference.
+The second column also has the validation's adders below, which only the last line uses.
+
+| Seconds | All kings | Few kings |
+|---|---|---|
+| Warm start, from the seal to its centers | 44.9; 47.7; 39.9 | 29.9; 31.5; 28.3 |
+| Its order, with the building of the circuits | 12.9; 13.2; 11.4 | 8.6; 8.8; 7.8 |
+| Its reseeding | 15.3; 16.6; 14.4 | 9.8; 10.4; 9.6 |
+| Its perturbation | 15.6; 16.4; 12.9 | 10.3; 11.1; 9.9 |
+| The first task of k-means++ rounds | 13.5; 15.3; 12.8 | 11.3; 12.4; 10.5 |
+| Two uploads of 2,048 rows, with their validations | 5.9; 6.6; 5.8 | 3.9; 3.9; 3.8 |
+
+The workers share the cores there, so local work limits the gain. Groups of fewer than `2 (T + S + 4)` workers send the same messages as before. Round trips of 30 ms were only modelled.
+
+## The tail of a validation
+
+**This change is not in the product.** It is `experiments/shallow_validation_adders.patch`. It alters the trace of every simulation. The validation's own tests and the corruption campaigns passed with it,
+but `test_schedule_with_masks_and_a_later_seal[50011]` failed, and a part of `tests/simulation` has not run. Find that cause before applying it.
+
+Validations spent a median of 20 s in lockstep after their slices. Of those 91 hops, 68 were the ripple adders of the subset sums, which are 0.2% of the attempt's bytes. The adders of k-means++ take 24.
+The exchange before them is the same, so no opened value changes. [upload-validation.md](upload-validation.md#merged-attempts) had rejected such adders for tripling the bytes, when they would have served every value.
+
+| Group, rows | Hops of the attempt with ripple adders; with shallow ones | MB per worker |
+|---|---|---|
+| 150, T = 15, 5 million | 168; 124 | 409.6; 409.3 |
+| 20, T = 2, 500,000 | 156; 106 | 158.8; 158.8 |
+| 4, T = 1, 100,000 | 157; 107 | 127.1; 127.8 |
+
+With both changes, the tail at n = 150 would have 47 hops and 3,668 frames. Building the circuit takes 0.67 s instead of 0.34, once per process and width.
+
+## Left
+
+All figures are counts, for n = 150.
+
+| Lead | Gain |
+|---|---|
+| Let independent reshares share their frames | The cipher of a perturbation (96 to 100 hops) could run beside its comparisons, and 6 of a round's 70 hops would go. |
+| Masks in the `order` task | About 90 of 252 hops, only for equally long uploads. It opens other values, so it needs rank tests. |
+| Tournaments of four in a reseeding and in the gaps | About 40 hops each, for twice the comparisons. |
+| Gather the sample | It took 9 s, in attempts of 1 to 2 s. An upload's sampled rows depend on the total row count, so it cannot precede the cutoff. |
+| The first 11 s of a validation | Not examined. It has 4 hops, a deal and 49 MB of coordinates per worker. |
