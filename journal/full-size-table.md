@@ -9,6 +9,7 @@
    The machines allow eight sites, so it has eight of 18 or 19 workers, and the default S is 27.
 3. **One group of 150 with 150 million rows, after the first run's findings.** Do larger batches, interval polling and few kings lower the CPU time per row and shorten k-means++ on separate machines?
    `plan` of commit 948914a gives 127 s for k-means++, 117 s for the pass with masks, and 185 s for the last pass without them, with the first run's network figures.
+   **This question is unanswered.** The machine that collected the run was shut down, and no record of it survived. `benchmarks/distributed/one-group.toml` is its workload.
 
 **Prediction for the first, before the run.** With 206 MB/s, 20 ms per hop, four cores and 9,400 MiB, `plan` gives 200 s for the uploads and their validation, 121 s for k-means++, and 7.2 s for an update.
 With 15 paused, it gives 244 s for a pass with masks, 473 s without, and 413 s for the last pass.
