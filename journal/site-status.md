@@ -42,7 +42,17 @@ The margin subtracts a greedy vertex cover of the failing links, because the sch
 The scheduler's own margin stays without links: it decides pauses and leases, and connections are missing for a moment after every restart.
 
 An engine starts with its first plan. With 300 workers, the margin was -113 for the first seconds of the first job, while those lanes connected. A delay of 5 s before a lane reports missing links
-also hid a link that had been refused, so it was dropped. The lane would have to tell a first dial that is still running from one that has failed.
+also hid a link that had been refused, so it was dropped. Now a link without a connection is silent once a dial has failed, and **a silent link fails only if its other end agrees**:
+that end must report it as silent too, or lack the lane's connection. A dial to a worker whose engine has not started therefore does not count either.
+
+The same run counted up to five healthy workers as unlinked under load. Its heartbeats were not recorded, so the cause is inferred: a group had 56,000 connections, and one end's counters decided.
+`tcpi_probes` also counts the probe that is in flight, so one lost packet can suffice. I sampled the counters of 5,000 idle loopback connections as the workers do, with nftables dropping packets:
+
+| Links that count as silent | By either end | By both |
+|---|--:|--:|
+| 1% loss, the most in 30 samples | 13 | 0 |
+| 600 with a full receive window, my first guess | 0 | 0 |
+| 1,200 that lose every packet: all are found after | 10 s | 12 s |
 
 ## Cost at 1,000 workers
 
@@ -88,7 +98,25 @@ Omitting that prologue is right only if later batches start early. In a simulate
 The lower median of two samples took the first, and the estimate was up to 15.2% too low. The first pass is now a sample only until there is another, and the largest error there is 10%.
 
 Bytes alone also mispredict the main job where CPU time is the limit. In the [full-size run](full-size-table.md), the pass with masks took 0.62 of the time of the last pass without, for 0.55 of its bytes.
-With the price of a frame that already sizes the batches, 16 KiB, the predicted ratio is 0.62. The estimate now uses it, unless the inventory's uplinks limit the job.
+With the price of a frame that already sizes the batches, 16 KiB, the predicted ratio is 0.62.
+
+### The eight-site run
+
+There the estimate was 53 to 226% too long in the first four passes, and 32 to 41% in the next four. `tests/status/test_forecast.py` replays the recorded phases, and the old rule shows about the same errors. It had two causes.
+
+1. **It omitted the frames if the inventory's uplinks could limit the job.** They did not: the pass with masks used 21% of them. It had 0.26 of the bytes of one without masks, and took 0.66 of its time.
+   A pass is now the time of its bytes on the uplinks, plus a rest that is measured per byte and frame. Full uplinks leave no rest, and without uplinks nothing changes.
+2. **The median kept the passes of the outage** for two passes after its end. Now only passes with as many absent sites as at present count, if there are any. A wiped site is absent until a member holds the rows again.
+
+| Error in the replay, % | Pass 1, before the loss | Passes 1 to 5, site absent | 6 | 7 | 8 | 9 to 18 |
+|---|--:|--:|--:|--:|--:|--:|
+| Old | +98 | +32 to +241 | +38 | +40 | +28 | -4 to +7 |
+| With the first change | +2 | +2 to +56 | +38 | +40 | +28 | -4 to +6 |
+| With both | +2 | +2 to +60 | +14 | +15 | +5 | -4 to +6 |
+
+Single figures are the greatest of the pass. While the site is absent, the estimate assumes that it stays away, which explains 33 of the points. The rest is from converting a slowed pass with masks into one without.
+The +2% is partly luck: the outage that followed offset an error of about +12%. Under the frames' price alone, the first pass would have predicted the later ones 8% too short, against 20% too long,
+but it would misjudge full uplinks by the whole difference of the two ratios. No new run on separate machines has checked the change.
 
 A first version extrapolated a running update without limit. A job that paused in the first update that a restarted coordinator saw was then predicted to need 8 hours for 500 iterations of 0.3 s.
 

@@ -1,14 +1,17 @@
 """The estimate of a job's finish on written histories of 20 iterations."""
 
+import json
+from pathlib import Path
+
 import pytest
 from msgspec.structs import replace
 
 from coded_kmeans.coordinator.state.catalog import TaskKey, TaskResult
-from coded_kmeans.coordinator.status.forecast import Forecast
+from coded_kmeans.coordinator.status.forecast import Forecast, PassCost
 
 ITERATION_COUNT, BATCH_COUNT, CONCURRENT_COUNT = 20, 40, 4
-COSTS = {(True, False): 100, (False, False): 86, (True, True): 46, (False, True): 40}
-"""Also the seconds of a pass."""
+SECONDS = {(True, False): 100, (False, False): 86, (True, True): 46, (False, True): 40}
+COSTS = {kind: PassCost(seconds) for kind, seconds in SECONDS.items()}
 START_SECONDS, UPDATE_SECONDS = 600, 5
 
 
@@ -16,7 +19,7 @@ def create_results(get_slowdown=lambda index: 1, masked_pass_count=0, start_time
     results, now = [], start_time
     for index in range(ITERATION_COUNT + 1):
         uses_masks = index < masked_pass_count
-        seconds = get_slowdown(index) * COSTS[index < ITERATION_COUNT, uses_masks] * CONCURRENT_COUNT / BATCH_COUNT
+        seconds = get_slowdown(index) * SECONDS[index < ITERATION_COUNT, uses_masks] * CONCURRENT_COUNT / BATCH_COUNT
         for number in range(BATCH_COUNT):
             key = TaskKey("job", index, "assign", number)
             results.append(TaskResult(key, "", 0, 1, now, now + seconds, uses_masks))
@@ -27,9 +30,9 @@ def create_results(get_slowdown=lambda index: 1, masked_pass_count=0, start_time
     return results
 
 
-def measure_errors(results, first_pass_index, restart_time=0):
+def measure_errors(results, first_pass_index, restart_time=0, costs=COSTS):
     """Return the errors over the remaining time, from the end of pass `first_pass_index` until the last two passes."""
-    forecast, end_time, errors = Forecast(BATCH_COUNT, ITERATION_COUNT, 0, COSTS), results[-1].finished_at, []
+    forecast, end_time, errors = Forecast(BATCH_COUNT, ITERATION_COUNT, 0, costs), results[-1].finished_at, []
     for now in range(restart_time, int(end_time), 3):
         finished = [each for each in results if each.finished_at <= now]
         pass_count = sum(each.row_count for each in finished) // BATCH_COUNT
@@ -45,6 +48,45 @@ def measure_errors(results, first_pass_index, restart_time=0):
 @pytest.mark.parametrize("masked_pass_count", [0, 7, ITERATION_COUNT + 1])
 def test_estimate_omits_the_start_and_foresees_the_end_of_the_masks(masked_pass_count):
     assert max(measure_errors(create_results(masked_pass_count=masked_pass_count), 0)) < 0.11
+
+
+@pytest.mark.parametrize("uplink_factor", [0.9, 2.0], ids=["full uplinks", "faster than declared"])
+def test_estimate_follows_the_bytes_if_the_uplinks_are_the_limit(uplink_factor):
+    costs = {kind: PassCost(seconds + 100, uplink_factor * seconds) for kind, seconds in SECONDS.items()}
+    assert max(measure_errors(create_results(masked_pass_count=7), 0, costs=costs)) < 0.11
+
+
+def replay_eight_sites():
+    """Return the index of the running pass, whether a site is absent, and the error, every second of that job."""
+    record = json.loads((Path(__file__).parents[2] / "benchmarks/results/150-machines-sites.json").read_text())
+    results, now = [], record["phases"][1]["seconds"]
+    for phase in record["phases"][2:-1]:
+        name, index = phase["name"].split()
+        key, is_pass = TaskKey("job", int(index), "assign" if name == "Pass" else "update", 0), name == "Pass"
+        results.append(
+            TaskResult(key, "", 0, is_pass, now, now := now + phase["seconds"], phase["masked_row_count"] > 0)
+        )
+    costs = {
+        (True, False): PassCost(664e6, 24.9),
+        (False, False): PassCost(561e6, 21.8),
+        (True, True): PassCost(477e6, 6.4),
+        (False, True): PassCost(391e6, 4.7),
+    }
+    forecast, rows, repair_seconds = Forecast(1, ITERATION_COUNT, 0, costs), [], 44
+    absence = range(record["site_lost_seconds_after_seal"], record["site_returned_seconds_after_seal"] + repair_seconds)
+    for time in range(int(results[1].finished_at) + 1, int(results[-4].finished_at)):
+        forecast.record_absent_sites(time, int(time in absence))
+        forecast.record_results(finished := [each for each in results if each.finished_at <= time])
+        masked_pass_count = sum(each.used_masks for each in results[len(finished) :])
+        error = forecast.predict_remaining_seconds(time, masked_pass_count) / (now - time) - 1
+        rows.append((len(finished) // 2, time in absence, error))
+    return rows
+
+
+def test_estimate_of_a_recorded_job_is_within_15_percent_while_no_site_is_absent():
+    rows = [(index, error) for index, is_absent, error in replay_eight_sites() if not is_absent]
+    assert {index for index, _ in rows} == {1, *range(6, 19)}
+    assert max(abs(error) for _, error in rows) < 0.15
 
 
 def test_estimate_omits_the_prologue_of_the_first_batches():

@@ -115,6 +115,16 @@ def test_margin_omits_the_smaller_side_of_a_partition_and_a_worker_without_links
     assert sites[0].failing_link_counts == {"1": 9, "2": 9, "9": 3} and sites[9].failing_link_counts["9"] == 2
 
 
+@pytest.mark.parametrize(
+    ("other_field", "unlinked_workers"), [(None, []), ("silent_peers", [0]), ("missing_lane_peers", [0])]
+)
+def test_silent_link_fails_only_if_its_other_end_agrees(other_field, unlinked_workers):
+    heartbeats = dict.fromkeys(WORKERS, Heartbeat(b"", 0, encode_mask(build_mask(WORKERS)), {}, 0.0))
+    heartbeats[0] = replace(heartbeats[0], silent_peers=encode_mask(1 << 20))
+    heartbeats[20] = replace(heartbeats[20], **({other_field: encode_mask(1)} if other_field else {}))
+    assert inspect_links(create_context(CLUSTER, heartbeats))[0].unlinked_workers == unlinked_workers
+
+
 def test_operators_or_hosts_are_the_sites_of_an_earlier_cluster():
     cluster = replace(CLUSTER, sites=())
     assert list_worker_sites(cluster)[2:4] == ("host-0", "host-1")

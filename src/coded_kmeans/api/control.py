@@ -196,7 +196,7 @@ class Heartbeat(Message, frozen=True):
     missing_lane_peers: bytes = b""
     """The bitmask of the peers that a recent attempt outside lane 0 has needed, and its lane has no connection to."""
     silent_peers: bytes = b""
-    """The bitmap of the peers whose connection in some lane is open, but has delivered nothing for about 10 s."""
+    """The bitmap of the peers to which some lane has failed to connect, or has delivered nothing for about 10 s."""
     link_report: bytes = b""
     """An array of `SITE_TRAFFIC`. Only a request for the status decodes it."""
 

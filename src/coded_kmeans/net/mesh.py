@@ -86,6 +86,8 @@ class _Peer:
     pending_frames: list[_PendingFrame] = field(default_factory=list)
     """The frames that wait for a connection."""
     is_maintained: bool = False
+    has_failed_dial: bool = False
+    """Since the latest new connection."""
     dial_task: asyncio.Task[None] | None = None
     next_dial_time: float = float("-inf")
     redial_delay: float = MINIMUM_REDIAL_DELAY_SECONDS
@@ -210,7 +212,10 @@ class Mesh:
         return self._written_bytes
 
     def sample_links(self) -> list[LinkSample]:
-        """Return a sample of each link in use that is not idle, or none within SAMPLE_SECONDS of the previous ones."""
+        """Return a sample of each link in use that is not idle, or none within SAMPLE_SECONDS of the previous ones.
+
+        A link without a connection is silent once a dial has failed.
+        """
         now = asyncio.get_running_loop().time()
         if now < self._sample_time + SAMPLE_SECONDS:
             return []
@@ -222,6 +227,8 @@ class Mesh:
                 delivered_bytes, link.sampled_delivered_bytes = total_bytes - link.sampled_delivered_bytes, total_bytes
                 if delivered_bytes or backlog_bytes or is_silent:
                     samples.append(LinkSample(peer.index, seconds, delivered_bytes, backlog_bytes, is_silent))
+            elif peer.has_failed_dial and peer.needs_connection:
+                samples.append(LinkSample(peer.index, seconds, 0, 0, is_silent=True))
         return samples
 
     def close(self) -> None:
@@ -244,6 +251,7 @@ class Mesh:
     def _add_link(self, peer: _Peer, link: _Link) -> None:
         self._last_connect_time = asyncio.get_running_loop().time()
         peer.links.append(link)
+        peer.has_failed_dial = False
         link.connection.start(
             functools.partial(self._receive_frame, peer, link), functools.partial(self._remove_link, peer, link)
         )
@@ -302,6 +310,7 @@ class Mesh:
                 log_level = logging.DEBUG
             else:
                 self._add_link(peer, _Link(connection, is_outbound=True))
+            peer.has_failed_dial = peer.get_link() is None
             peer.next_dial_time = loop.time() + peer.redial_delay
             peer.redial_delay = min(2 * peer.redial_delay, MAXIMUM_REDIAL_DELAY_SECONDS)
             if not peer.needs_dial:

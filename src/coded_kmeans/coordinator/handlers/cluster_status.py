@@ -2,14 +2,16 @@
 
 import asyncio
 
+import numpy as np
 from msgspec.structs import replace
 
 from coded_kmeans.api.cluster_requests import ClusterStatus
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.state.cluster.leases import SKEW_PREFIX
-from coded_kmeans.coordinator.status.links import get_reachable_peers, inspect_links
+from coded_kmeans.coordinator.status.links import inspect_links
 from coded_kmeans.coordinator.status.sites import describe_sites
+from coded_kmeans.mpc.runtime.messages import decode_mask, iterate_mask
 from coded_kmeans.net.interface import Identity
 
 
@@ -47,15 +49,17 @@ async def get_cluster_status(context: Context, peer: Identity, recovery: Recover
     all_responsive = registry.get_responsive_workers(context.cluster.worker_indexes)
     expiry_times = context.view.peer_certificates.get_expiry_times()
     ready = list(set(all_responsive).difference(*placement.groups))  # Spares and replaced workers have no peers.
-    for members in placement.groups:
+    group_links = inspect_links(context)
+    for group_index, members in enumerate(placement.groups):
+        failing_links = group_links[group_index].failing_links
         required = _get_required_peer_mask(context, members, expiry_times)
-        for index in registry.get_responsive_workers(members):
-            if not required & ~get_reachable_peers(registry.links[index].heartbeat) & ~(1 << index):
+        failing_workers = set(failing_links[np.isin(failing_links[:, 1], list(iterate_mask(required))), 0].tolist())
+        for index in set(registry.get_responsive_workers(members)) - failing_workers:
+            if not required & ~decode_mask(registry.links[index].heartbeat.connected_peers) & ~(1 << index):
                 ready.append(index)
     if recovery.is_in_progress:  # A client that waits for readiness sends its first request next.
         ready.clear()
     published_skews = {name: skew for name, (skew, _) in skew_records.items()}
-    group_links = inspect_links(context)
     return replace(
         status,
         responsive_workers=tuple(all_responsive),

@@ -1,13 +1,12 @@
 """The failing links between the responsive members of each group, and the quorum margin that remains."""
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.api.control import Heartbeat
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.mpc.runtime.messages import decode_mask
 
 
 class GroupLinks(NamedTuple):
@@ -18,13 +17,12 @@ class GroupLinks(NamedTuple):
     quorum_margin: int
 
 
-def get_reachable_peers(heartbeat: Heartbeat) -> int:
-    """Return a bitmap of worker indexes."""
-    return decode_mask(heartbeat.connected_peers) & ~decode_mask(heartbeat.silent_peers)
-
-
-def _get_usable_peers(heartbeat: Heartbeat) -> int:
-    return get_reachable_peers(heartbeat) & ~decode_mask(heartbeat.missing_lane_peers)
+def _unpack_bitmaps(bitmaps: Iterable[bytes], workers: list[int]) -> NDArray[np.bool_]:
+    """Return [worker, peer] for `workers`, each of which has one of `bitmaps`."""
+    byte_count = max(workers, default=0) // 8 + 1
+    data = b"".join(each[:byte_count].ljust(byte_count, b"\0") for each in bitmaps)
+    rows = np.frombuffer(data, np.uint8).reshape(len(workers), byte_count)
+    return np.unpackbits(rows, axis=1, bitorder="little")[:, workers].astype(np.bool_)
 
 
 def _cover_links(is_failing: NDArray[np.bool_]) -> list[int]:
@@ -38,18 +36,17 @@ def _cover_links(is_failing: NDArray[np.bool_]) -> list[int]:
 
 
 def inspect_group_links(context: Context, group_index: int) -> GroupLinks:
-    """A link fails if either end lacks a connection, or has one that delivers nothing."""
-    workers, byte_count = context.list_usable_workers(group_index), len(context.cluster.worker_addresses) // 8 + 1
-    known_peers = (1 << 8 * byte_count) - 1
-    bitmaps = b"".join(
-        ((_get_usable_peers(context.registry.links[index].heartbeat) | 1 << index) & known_peers).to_bytes(
-            byte_count, "little"
-        )
-        for index in workers
-    )
-    rows = np.frombuffer(bitmaps, np.uint8).reshape(len(workers), byte_count)
-    is_reachable = np.unpackbits(rows, axis=1, bitorder="little")[:, workers]
-    is_failing = (is_reachable & is_reachable.T) == 0
+    """A link fails if either end lacks its connection in lane 0, or if it is silent and the other end agrees.
+
+    A lane that is still connecting is not silent. A lost probe, or an engine that has not started, affects one end.
+    """
+    workers = context.list_usable_workers(group_index)
+    heartbeats = [context.registry.links[index].heartbeat for index in workers]
+    is_connected = _unpack_bitmaps((each.connected_peers for each in heartbeats), workers)
+    is_silent = _unpack_bitmaps((each.silent_peers for each in heartbeats), workers)
+    is_missing = _unpack_bitmaps((each.missing_lane_peers for each in heartbeats), workers)
+    is_failing = ~is_connected | (is_silent & (is_silent | is_missing).T)
+    is_failing = (is_failing | is_failing.T) & ~np.eye(len(workers), dtype=np.bool_)
     unlinked_workers = [workers[index] for index in _cover_links(is_failing)]
     margin = len(workers) - len(unlinked_workers) - context.cluster.group.quorum
     return GroupLinks(np.array(workers, np.intp)[np.argwhere(is_failing)], unlinked_workers, margin)
