@@ -13,7 +13,7 @@ import numpy as np
 from records import read_events
 from workload import Workload, compute_label_digest
 
-from coded_kmeans.evaluation.comparison import read_chunks
+from coded_kmeans.evaluation.comparison import create_reference, read_chunks
 from coded_kmeans.lloyd.reference import Reference
 
 
@@ -34,7 +34,11 @@ def compute_reference(workload):
     """Return the released centers and the uploads' label digests of each iteration."""
     job, uploads, holder_count = workload.create_job(), workload.list_uploads(), workload.data.holder_count
     sources = [(upload.row_count, read_chunks(job, upload)) for upload in uploads]
-    reference, iterations = Reference.create_from_uploads(job.parameters, sources, holder_count), []
+    if workload.has_initial_centers:
+        reference = create_reference(job, uploads, holder_count)
+    else:
+        reference = Reference.create_from_uploads(job.parameters, sources, holder_count)
+    iterations = []
     with multiprocessing.get_context("spawn").Pool() as pool:
         for pass_index in range(workload.last_iteration + 1):
             totals, digests = zip(*pool.map(functools.partial(scan_upload, job, reference), uploads, 1), strict=True)

@@ -2,7 +2,7 @@
 
 import hashlib
 import itertools
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import msgspec
@@ -49,6 +49,8 @@ class Workload(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """From the job's creation. After it, the seal waits only for the rows."""
     cancelled_after: int | None = None
     """The job is cancelled once this iteration is committed. That saves the last pass, which is shorter than others."""
+    has_initial_centers: bool = False
+    """The job starts from given centers, and releases every center. That saves k-means++, which only group 0 runs."""
 
     @property
     def last_iteration(self):
@@ -59,7 +61,10 @@ class Workload(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return msgspec.toml.decode(Path(path).read_bytes(), type=cls)
 
     def create_job(self):
-        """Return a job with k-means++ and default settings."""
+        """Return a job with k-means++ and default settings, unless `has_initial_centers`."""
+        if self.has_initial_centers:
+            job = self.data.create_job(self.iteration_count, uses_masks=bool(self.masked_pass_count))
+            return replace(job, name=self.name)
         return JobSpec.create(
             name=self.name,
             lower_bounds=-BOUND,

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from coded_kmeans.client.synthetic import SyntheticData
 from coded_kmeans.evaluation.comparison import create_reference, read_chunks
@@ -46,7 +47,9 @@ def test_uploads_partition_the_rows_of_each_holder(workload):
         np.testing.assert_array_equal(np.concatenate(parts), read_rows(DATA.get_source(index)))
 
 
-def test_only_complete_downloads_of_the_reference_pass(verify, workload):
+@pytest.mark.parametrize("has_initial_centers", [False, True])
+def test_only_complete_downloads_of_the_reference_pass(verify, workload, has_initial_centers):
+    workload = replace(workload, has_initial_centers=has_initial_centers)
     job, uploads, events = workload.create_job(), workload.list_uploads(), []
     reference = create_reference(job, uploads, DATA.holder_count)
     for iteration in (1, 2):
