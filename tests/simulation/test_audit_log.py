@@ -357,6 +357,17 @@ def test_listing_is_refused_while_too_few_workers_can_return_their_segments():
         assert list_actions(cluster) == ["create", "upload"]
 
 
+def test_listing_that_leaves_no_segment_unmerged_completes_the_comparison(monkeypatch):
+    with start_recovery_cluster() as cluster:
+        job_id = cluster.create_job("")
+        wait_for_equal_copies(cluster)
+        with cluster.stop_machines(cluster.coordinators):
+            monkeypatch.setattr(log.AuditLog, "_run_round", mock.AsyncMock())
+        assert list_actions(cluster, job_id) == ["create"]
+        with cluster.stop_machines(cluster.workers[2:]):
+            assert list_actions(cluster, job_id) == ["create"]
+
+
 def test_ten_years_of_an_earlier_release_get_bounded_copies_and_complete_pages(monkeypatch):
     monkeypatch.setattr(segment_repair, "SEGMENT_ENTRY_COUNT", 40)
     monkeypatch.setattr(log, "PAGE_ENTRY_COUNT", 100)

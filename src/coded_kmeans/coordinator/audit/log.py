@@ -92,11 +92,13 @@ class AuditLog:
             workers = self._copies.get_readable_workers()
             await self._outbox.recover_entries(state.known_pending_names)  # First: a segment replaces pending entries.
             merged_end = await state.merger.merge_range(start, end)
-            is_complete = state.is_complete or self._copies.has_read_quorum(workers)
+            has_read_quorum = self._copies.has_read_quorum(workers)
+            state.is_complete |= has_read_quorum and state.merger.find_unmerged_name("0", END_KEY) is None
+            is_range_complete = state.is_complete or has_read_quorum
         await self._context.view.refresh()
         if state is not self._get_state():
             raise UnavailableError("the metadata store lost writes during the merge of the audit log")
-        if not is_complete:
+        if not is_range_complete:
             raise UnavailableError(
                 f"the audit log may be incomplete: {self._context.read_quorum} workers of one group must be "
                 "responsive and able to read their copies"
@@ -121,7 +123,7 @@ class AuditLog:
         self._outbox.send_events(self._outbox.list_events())
         state.merger.remove_unreported_names()
         self._pending_keys.update(context.view.pending_audit_entries)
-        state.is_complete |= await self._merge_copies(state, "0", END_KEY) == END_KEY
+        await self._merge_copies(state, "0", END_KEY)
         if (keys := self._outbox.list_keys()) and await self._merge_conflicts(state, keys):
             self._pending_keys.update(context.view.pending_audit_entries)
             await self._outbox.settle_entries()

@@ -30,7 +30,7 @@ class SegmentMerger:
         await view.refresh()
         return await read_prefix(store, prefix, limit)
 
-    def _find_unmerged_name(self, start: str, end: str) -> str | None:
+    def find_unmerged_name(self, start: str, end: str) -> str | None:
         workers = self._copies.get_readable_workers()
         for name in self._copies.list_segment_names():
             prefix = parse_segment_prefix(name)
@@ -42,7 +42,7 @@ class SegmentMerger:
     async def merge_range(self, start: str, end: str) -> str:
         """Merge segments in the order of their keys. Return the key in [`start`, `end`] below which none remains."""
         deadline = self._loop.time() + MERGE_SECONDS
-        while name := self._find_unmerged_name(start, end):
+        while name := self.find_unmerged_name(start, end):
             if self._loop.time() > deadline:
                 return max(start, parse_segment_prefix(name))
             await self._merge_segment(name)
