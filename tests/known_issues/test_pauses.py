@@ -5,9 +5,15 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
-from coded_kmeans.coordinator.masks.inventory import CATCH_UP_SECONDS
-from coded_kmeans.coordinator.scheduling.attempt_state import PAUSED_STALL_SECONDS
-from tests.masks.test_simulation import MaskedRun, create_scenario
+from coded_kmeans.coordinator.scheduling.attempt_state import PAUSED_STALL_SECONDS, STALL_SECONDS
+from tests.masks.test_availability import (
+    create_prepared_job,
+    pause_workers,
+    restart_workers,
+    start_cluster,
+    suspend_preparations,
+)
+from tests.masks.test_simulation import create_scenario
 from tests.simulation import rotation
 from tests.simulation.rotation import batch_failures as batch_failures
 from tests.simulation.rotation import bind_rotation
@@ -21,10 +27,15 @@ def check_violations(violations):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker without masks cannot replace a paused one")
-def test_pause_abandons_no_batch_that_omits_a_worker_without_masks(batch_failures):
-    prepare_cluster = bind_rotation(0.5, "scores", lambda _, injector, workers: injector._pause_machines(workers))
-    scenario = create_scenario(iteration_count=1, seal_seconds=CATCH_UP_SECONDS + 10)
-    check_violations(MaskedRun(scenario, prepare_cluster=prepare_cluster).violations)
+def test_pause_abandons_no_batch_whose_masks_a_restart_has_discarded(batch_failures):
+    with start_cluster() as cluster:
+        job_id = create_prepared_job(cluster, iteration_count=1)
+        with suspend_preparations():
+            restart_workers(cluster, cluster.workers[:1])
+            cluster.start_call("admin", "seal_job", job_id)
+            cluster.run_until(lambda: cluster.mask_monitor.opening_attempts)
+        with pause_workers(cluster.workers[1:2]):
+            cluster.advance_time(2 * STALL_SECONDS)
     assert not batch_failures
 
 

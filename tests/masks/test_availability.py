@@ -94,13 +94,13 @@ def suspend_preparations():
 
 def test_selection_prefers_objects_on_more_workers():
     locations = {"a": 0b0111, "b": 0b1111, "c": 0b1111, "d": 0b0011}
-    assert select_objects(locations, 0b1111, 3, 2) == (["b", "c"], 0b1111)
-    assert select_objects(locations, 0b1111, 3, 3) == (["b", "c", "a"], 0b0111)
-    assert select_objects(locations, 0b1111, 3, 4) == select_objects(locations, 0b1110, 3, 3) == ([], 0)
+    assert select_objects(locations, 0b1111, 3, 2) == ["b", "c"]
+    assert select_objects(locations, 0b1111, 3, 3) == ["b", "c", "a"]
+    assert select_objects(locations, 0b1111, 3, 4) == select_objects(locations, 0b1110, 3, 3) == []
 
 
 def test_object_without_a_common_quorum_blocks_no_others():
-    assert select_objects({"a": 0b0111, "b": 0b1110, "c": 0b1110}, 0b1111, 3, 2) == (["b", "c"], 0b1110)
+    assert select_objects({"a": 0b0111, "b": 0b1110, "c": 0b1110}, 0b1111, 3, 2) == ["b", "c"]
 
 
 def test_batches_use_masks_that_only_a_quorum_stores(cluster):
@@ -215,6 +215,52 @@ def test_batch_takes_no_masks_that_the_next_rotation_of_pauses_would_block(clust
     cluster.fabric.latency_seconds = 0.002
     cluster.assert_result(job_id, "a")
     assert not batch_failures
+
+
+def test_batch_takes_no_degraded_masks_between_two_pauses_of_a_rotation(cluster, batch_failures):
+    """Worker 0 lacks the masks. No worker has missed a heartbeat when the batch starts."""
+    job_id = create_prepared_job(cluster, iteration_count=1)
+    with suspend_preparations():
+        restart_workers(cluster, cluster.workers[:1])
+        with pause_workers(cluster.workers[2:3]):
+            cluster.advance_time(30)
+        cluster.fabric.latency_seconds = 0.03
+        cluster.start_call("admin", "seal_job", job_id)
+        cluster.run_until(lambda: cluster.coordinators[0].service._context.view.own_claims)
+    with pause_workers(cluster.workers[1:2]):
+        cluster.advance_time(2 * STALL_SECONDS)
+    cluster.fabric.latency_seconds = 0.002
+    cluster.assert_result(job_id, "a")
+    assert not batch_failures
+
+
+@pytest.mark.parametrize("pause_seconds", [10, CATCH_UP_SECONDS + 10])
+def test_worker_that_is_behind_in_a_preparation_replaces_a_paused_one_in_a_batch(
+    cluster, batch_failures, pause_seconds
+):
+    """One batch fits the memory. After CATCH_UP_SECONDS, the others end every preparation but that of its masks."""
+    with use_batch_block_limit(1, 3.0):
+        with pause_workers(cluster.workers[:1]):
+            job_id = cluster.create_job("a", 1, expected_row_count=ROW_COUNT)
+            cluster.advance_time(pause_seconds)
+            cluster.fabric.latency_seconds = 0.05
+            cluster.start_call("admin", "seal_job", job_id)
+            cluster.run_until(lambda: cluster.mask_monitor.opening_attempts)
+        with pause_workers(cluster.workers[1:2]):
+            cluster.fabric.latency_seconds = 0.002
+            cluster.assert_result(job_id, "a")
+    mask_uses = list_mask_uses(cluster, job_id)
+    assert mask_uses[0] and (all(mask_uses) or pause_seconds > CATCH_UP_SECONDS) and not batch_failures
+
+
+def test_preparation_that_waits_for_a_member_yields_its_memory_to_a_batch(cluster):
+    """No batch fits the memory beside another attempt."""
+    with use_batch_block_limit(1, 100.0), pause_workers(cluster.workers[:1]):
+        job_id = cluster.create_job("a", 1, expected_row_count=ROW_COUNT)
+        cluster.advance_time(CATCH_UP_SECONDS + 10)
+        seal_time = cluster.scheduler.now
+        assert all(list_mask_uses(cluster, cluster.finish_job(job_id, "a").job_id))
+        assert cluster.scheduler.now < seal_time + CATCH_UP_SECONDS
 
 
 @pytest.mark.parametrize("has_pauses", [False, True])

@@ -19,12 +19,12 @@ def test_task_preempts_a_preparation_whose_slow_member_keeps_advancing(task_arri
     )
     registry = mock.Mock(links=[mock.Mock(heartbeat=heartbeat)], get_responsive_workers=lambda *_: [0])
 
-    def has_tasks():
+    def must_release_memory(names):
         return heartbeat.progress[b"attempt"] >= task_arrival_seconds
 
     async def advance_once_per_second():
-        pool = MaskPool(mock.Mock(registry=registry), 0, 0, mock.Mock(), has_tasks)
-        wait = asyncio.create_task(pool._wait_for_members(attempt))
+        pool = MaskPool(mock.Mock(registry=registry), 0, 0, mock.Mock(), lambda: True, must_release_memory)
+        wait = asyncio.create_task(pool._wait_for_members(attempt, ["mask"]))
         while not wait.done() and heartbeat.progress[b"attempt"] < 5 * CATCH_UP_SECONDS:
             await asyncio.sleep(1)
             heartbeat.progress[b"attempt"] += 1

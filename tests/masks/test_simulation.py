@@ -223,7 +223,7 @@ def test_preparation_that_waits_for_a_member_ends_with_its_job(monkeypatch):
 
     monkeypatch.setattr(WorkerAttempt, "_run_program", run_or_wait)
     run = MaskedRun(create_scenario(seal_seconds=8.0))
-    assert not run.violations and not run.list_batches(is_masked=True)
+    assert not run.violations and run.list_batches(is_masked=True) == [Success()] * BATCH_COUNT * PASS_COUNT
     assert any(isinstance(plan.task, PrepareTask) and outcome == Success() for plan, _, outcome in run.attempts)
 
 

@@ -39,6 +39,27 @@ def test_one_of_concurrent_calls_takes_a_mask(disk):
     assert disk.list_names() == []
 
 
+@pytest.mark.parametrize("is_written", [False, True])
+def test_calls_wait_for_a_running_preparation_and_at_most_one_takes_its_mask(disk, is_written):
+    attempt_id = bytes(range(16))
+    name = f"job/mask-a-{attempt_id.hex()}-0"
+
+    async def take_during_preparation():
+        store = await create_store(disk, [])
+        store.record_preparation_start(attempt_id)
+        calls = asyncio.gather(store.take_masks([name]), store.take_masks([name]))
+        assert await store.take_masks(NAMES[:1]) is None
+        await asyncio.sleep(0.01)
+        assert not calls.done()
+        if is_written:
+            await store.write(name, DATA)
+        store.record_preparation_end(attempt_id)
+        return await calls
+
+    assert asyncio.run(take_during_preparation()) == [{name: DATA} if is_written else None, None]
+    assert disk.list_names() == []
+
+
 def test_deletion_is_synced_before_a_mask_is_returned(disk, monkeypatch, tmp_path):
     async def take_mask():
         store = await create_store(disk)

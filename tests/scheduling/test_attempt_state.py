@@ -118,6 +118,16 @@ def test_stall_timeout_is_halved_with_an_avoidable_broken_link():
     assert failure.kind == "stalled" and machine.now == pytest.approx(STALL_SECONDS / 2, abs=3 * TICK_SECONDS)
 
 
+@pytest.mark.parametrize(("working_seconds", "expected_seconds"), [(1, STALL_SECONDS), (30, 30), (200, 60)])
+def test_attempt_that_a_new_one_could_replace_waits_for_as_long_as_it_has_worked(working_seconds, expected_seconds):
+    """Position 0 has left the attempt and is responsive, and then position 1 is paused."""
+    machine = Machine()
+    machine.receive(Failed(ATTEMPT_ID, "it lacks a stored mask"), 0)
+    assert not any(machine.tick(progress={1: count}) for count in range(round(working_seconds / TICK_SECONDS)))
+    assert machine.run_until_instructions(silent=0b10, progress=dict.fromkeys(range(6), 0))[-1].kind == "stalled"
+    assert machine.now - working_seconds == pytest.approx(expected_seconds, abs=3 * TICK_SECONDS)
+
+
 def test_attempt_does_not_stall_with_progress_or_without_a_quorum_or_while_the_coordinator_is_paused():
     machine = Machine()
     assert not any(machine.tick(progress={0: count}) for count in range(1000))

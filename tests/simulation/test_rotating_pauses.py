@@ -6,9 +6,10 @@ from dataclasses import replace
 import pytest
 
 from coded_kmeans.api.tasks import RepairTask, ValidateTask
+from coded_kmeans.coordinator.masks.inventory import CATCH_UP_SECONDS
 from coded_kmeans.coordinator.scheduling.group_driver import INPUT_STALL_SECONDS
 from coded_kmeans.worker.attempt import WorkerAttempt
-from tests.masks.test_simulation import create_scenario
+from tests.masks.test_simulation import MaskedRun, create_scenario
 from tests.masks.test_simulation import run_seed as run_seed_with_masks
 from tests.simulation.rotation import batch_failures as batch_failures
 from tests.simulation.rotation import bind_rotation
@@ -36,6 +37,13 @@ def test_workers_that_first_connect_during_a_batch_replace_paused_ones(batch_fai
     scenario = create_scenario(iteration_count=1, seal_seconds=6.0)
     assert not run_scenario(scenario, 0, prepare_cluster=prepare_cluster).violations
     assert not batch_failures
+
+
+def test_workers_that_missed_a_preparation_replace_paused_ones(batch_failures):
+    prepare_cluster = bind_rotation(0.5, "scores", lambda _, injector, workers: injector._pause_machines(workers))
+    scenario = create_scenario(iteration_count=1, seal_seconds=CATCH_UP_SECONDS + 10)
+    run = MaskedRun(scenario, prepare_cluster=prepare_cluster)
+    assert not run.violations and not batch_failures and not run.list_batches(is_masked=False)
 
 
 def list_states_during_repair(seconds):

@@ -24,6 +24,7 @@ from coded_kmeans.api.control import (
     DeleteRecords,
     EndAttempt,
     Failed,
+    Finished,
     Heartbeat,
     InventoryChange,
     JoinAttempt,
@@ -41,7 +42,7 @@ from coded_kmeans.api.messages import Message
 from coded_kmeans.api.objects import is_mask_name
 from coded_kmeans.api.reconfiguration_requests import GetConfiguration, StoreConfiguration
 from coded_kmeans.api.records import is_record_name, list_revocation_ids
-from coded_kmeans.api.tasks import ResultTransferTask
+from coded_kmeans.api.tasks import PrepareTask, ResultTransferTask
 from coded_kmeans.api.worker_requests import StageMetrics, WorkerRequest
 from coded_kmeans.errors import CodedKMeansError, RefusedError, UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
@@ -389,15 +390,24 @@ class Worker:
                 self._broadcast_failure(stale)
                 if stale is plan:
                     return
+        notify = functools.partial(self._forward_attempt_message, link)
+        if isinstance(plan.task, PrepareTask):
+            self._store.record_preparation_start(plan.attempt_id)
         if isinstance(engine := self._get_engine(plan.lane), Engine):
-            engine.start_attempt(plan, self._store, link.send)
+            engine.start_attempt(plan, self._store, notify)
         else:
-            engine.start_attempt(plan, link.send)
+            engine.start_attempt(plan, notify)
         self._plans[plan.attempt_id] = plan
+
+    def _forward_attempt_message(self, link: _CoordinatorLink, message: WorkerMessage) -> None:
+        if isinstance(message, Finished | Failed):
+            self._store.record_preparation_end(message.attempt_id)
+        link.send(message)
 
     def _end_attempt(self, attempt_id: bytes) -> None:
         """Any engine may hold early frames. The router of this process remembers every ended id."""
         self._plans.pop(attempt_id, None)
+        self._store.record_preparation_end(attempt_id)
         self._engine.end_attempt(attempt_id)
         for supervisor in self._supervisors:
             supervisor.end_attempt(attempt_id)

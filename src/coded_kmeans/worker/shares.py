@@ -70,6 +70,8 @@ class ShareStore:
         self.names = {name for name in objects.list_names() if not is_mask_name(name)}
         self._mask_sizes: dict[str, int] = {}
         """Includes the masks that are being written or taken."""
+        self._preparation_ids: set[str] = set()
+        """The attempts that may still write masks, in hexadecimal. The names of their masks contain these ids."""
         self.staged_names = {name for name in self.names if is_staged_name(name)}
         """Includes the objects that are being written."""
         self.free_bytes = objects.get_free_bytes()
@@ -134,8 +136,20 @@ class ShareStore:
         self.staged_names.update(filter(is_staged_name, names))
         self._unreadable_names.difference_update(names)
         self._on_change(InventoryChange(added=names))
+        self._wake_readers()
+
+    def _wake_readers(self) -> None:
         self._added.set()
         self._added = asyncio.Event()
+
+    def record_preparation_start(self, attempt_id: bytes) -> None:
+        """Have `take_masks` wait for the masks of `attempt_id`, until `record_preparation_end`."""
+        self._preparation_ids.add(attempt_id.hex())
+
+    def record_preparation_end(self, attempt_id: bytes) -> None:
+        if attempt_id.hex() in self._preparation_ids:
+            self._preparation_ids.remove(attempt_id.hex())
+            self._wake_readers()
 
     async def _write_or_evict(self, name: str, data: Buffer) -> None:
         """On a full disk, delete masks until `data` fits. All workers delete in one order, so few masks are lost."""
@@ -234,7 +248,12 @@ class ShareStore:
     async def take_masks(
         self, names: Sequence[str], on_progress: Callable[[], None] = lambda: None
     ) -> dict[str, memoryview] | None:
-        """Return the masks once they are durably deleted, or None if one is missing, damaged or listed twice."""
+        """Return the masks once they are durably deleted, or None if one is missing, damaged or listed twice.
+
+        A worker that was paused may still run their preparation, and then waits for it.
+        """
+        while any(each in name for name in set(names) - self.names for each in self._preparation_ids):
+            await self._added.wait()
         if len({name for name in names if name in self.names and is_mask_name(name)}) < len(names):
             return None
         self.names.difference_update(names)  # Before any await, so that no other call finds them.

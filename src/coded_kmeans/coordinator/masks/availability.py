@@ -37,9 +37,9 @@ class Members(NamedTuple):
         """Return whether an open job needs no replacement for the object."""
         return self.is_usable(locations) and not self.is_degraded(locations)
 
-    def tolerates_rotation(self, locations: int, timely: int) -> bool:
-        """Return False for a degraded object that has no quorum once others pause in place of those not in `timely`."""
-        missing_count = self.count_lacking_workers(locations) + (self.present & ~timely).bit_count()
+    def tolerates_pauses(self, locations: int, paused_count: int) -> bool:
+        """Return False for a degraded object that has no quorum while `paused_count` of its workers are paused."""
+        missing_count = self.count_lacking_workers(locations) + paused_count
         return not self.is_degraded(locations) or missing_count <= self.group.fault_threshold
 
     def is_lost(self, locations: int) -> bool:
@@ -47,8 +47,8 @@ class Members(NamedTuple):
         return not locations & self.present or self.count_lacking_workers(locations) > self.group.fault_threshold
 
 
-def select_objects(locations: Mapping[str, int], workers: int, quorum: int, object_count: int) -> tuple[list[str], int]:
-    """Return `object_count` names that one quorum of the bitmap `workers` stores, and their common locations.
+def select_objects(locations: Mapping[str, int], workers: int, quorum: int, object_count: int) -> list[str]:
+    """Return `object_count` names that one quorum of the bitmap `workers` stores.
 
     Objects on more workers come first, so that a batch tolerates more pauses. The list is empty if none are found.
     """
@@ -64,5 +64,5 @@ def select_objects(locations: Mapping[str, int], workers: int, quorum: int, obje
                 names += other_names[: object_count - len(names)]
                 common &= bitmap
         if len(names) == object_count:
-            return names, common
-    return [], 0
+            return names
+    return []

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
+import operator
 from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -69,11 +71,20 @@ def _may_be_sealed(context: Context, job: JobRecord) -> bool:
 
 class MaskPool:
     def __init__(
-        self, context: Context, group_index: int, fence: int, memory: GroupMemory, has_tasks: Callable[[], bool]
+        self,
+        context: Context,
+        group_index: int,
+        fence: int,
+        memory: GroupMemory,
+        has_tasks: Callable[[], bool],
+        must_release_memory: Callable[[Sequence[str]], bool],
     ) -> None:
-        """`has_tasks` returns whether the group has tasks that preparations must yield to."""
+        """`has_tasks` returns whether the group has tasks that new preparations must yield to.
+
+        `must_release_memory` returns whether a task needs the memory of the finished preparation of the given masks.
+        """
         self._context, self._group_index, self._fence, self._has_tasks = context, group_index, fence, has_tasks
-        self._memory, self._loop = memory, asyncio.get_running_loop()
+        self._memory, self._must_release_memory, self._loop = memory, must_release_memory, asyncio.get_running_loop()
         self._preparations: dict[_Preparation, asyncio.Task[None]] = {}
         self._attempt_ids: deque[bytes] = deque(maxlen=4 * MAXIMUM_ATTEMPT_COUNT)
         self._spent_names: set[str] = set()
@@ -81,37 +92,51 @@ class MaskPool:
         self._unusable_since: dict[str, float] = {}
         self._leaders = LeaderPool(has_pending_batches=True)
         self._next_jobs = NextJobs(context)
+        self._paused_counts: deque[int] = deque(maxlen=round(CATCH_UP_SECONDS / PERIOD_SECONDS))
         self._lacks_objects = False
         """Whether an open job needs further preparations, other than for replacements."""
         self._next_start_time = self._next_collection_time = self._delay_seconds = 0.0
 
     def add_masks(self, job_id: str, task: AssignTask, workers: Sequence[int]) -> tuple[AssignTask, set[int]]:
-        """Return `task` with masks that a quorum of `workers` holds, and the members that lack one. Never wait."""
+        """Return `task` with masks that a quorum of `workers` holds, and the members to omit. Never wait.
+
+        A member that still runs a mask's preparation is not omitted. It joins the batch once it has stored that mask.
+        """
         context, progress = self._context, self._context.view.jobs.get(job_id)
         if not progress or not (plan := get_mask_plan(context, progress)) or not plan.fits_batch(task.block_count):
             return task, set()
         members, locations = get_members(context, self._group_index), find_objects(context, job_id, plan)
-        # A degraded object that paused members are about to receive would needlessly exclude them from the batch.
-        skipped_names = self._spent_names.union(
-            name
-            for each in self._preparations
-            for name in each.names
-            if not each.has_succeeded or members.is_degraded(locations.get(name, 0))
-        )
+        skipped_names = self._spent_names.union(*(each.names for each in self._preparations if not each.has_succeeded))
         # A worker that has missed a heartbeat may be paused, so the batch must not depend on it if it need not.
         timely_workers = context.registry.get_responsive_workers(workers, MISSED_HEARTBEAT_SECONDS)
-        names, common_locations = select_objects(
+        names = select_objects(
             {name: bitmap for name, bitmap in locations.items() if name not in skipped_names},
             build_mask(timely_workers if len(timely_workers) >= members.group.quorum else workers),
             members.group.quorum,
             plan.count_batch_objects(task.block_count),
         )
-        indexes = context.get_members(self._group_index)
-        timely_members = build_mask(context.registry.get_responsive_workers(indexes, MISSED_HEARTBEAT_SECONDS))
-        if not names or not members.tolerates_rotation(common_locations, timely_members):
+        for preparation, waiting_task in self._preparations.items():
+            for name in () if waiting_task.done() else set(names).intersection(preparation.names):
+                locations[name] |= build_mask(self._poll_unfinished_members(preparation.attempt))
+        common_locations = functools.reduce(operator.and_, (locations[name] for name in names), -1)
+        if not names or not members.tolerates_pauses(common_locations, self._predict_paused_count()):
             return task, set()
-        others = set(indexes).difference(iterate_mask(common_locations))
+        others = set(context.get_members(self._group_index)).difference(iterate_mask(common_locations))
         return replace(task, masks=tuple(names), mask_format=plan.mask_format), others
+
+    def _count_paused_members(self) -> int:
+        """Return the number of present members that have missed a heartbeat."""
+        registry, indexes = self._context.registry, self._context.get_members(self._group_index)
+        timely = build_mask(registry.get_responsive_workers(indexes, MISSED_HEARTBEAT_SECONDS))
+        return (get_members(self._context, self._group_index).present & ~timely).bit_count()
+
+    def _predict_paused_count(self) -> int:
+        """Return the current count, or that of a third of the last minute, which would suffice to abandon a batch.
+
+        The current count alone is 0 just after a rotation, before the newly paused members have missed a heartbeat.
+        """
+        counts = sorted(self._paused_counts) or [0]
+        return max(self._count_paused_members(), counts[2 * len(counts) // 3])
 
     def spend_masks(self, names: Sequence[str]) -> None:
         """Record that an attempt uses `names`, so that `add_masks` gives them to no other."""
@@ -121,6 +146,7 @@ class MaskPool:
         async with asyncio.TaskGroup() as tasks:
             while True:
                 await asyncio.sleep(PERIOD_SECONDS)
+                self._paused_counts.append(self._count_paused_members())
                 self._cancel_preparations()
                 with contextlib.suppress(UnavailableError):
                     if self._loop.time() >= self._next_collection_time:
@@ -239,7 +265,7 @@ class MaskPool:
                 logger.warning("job %s: preparation of masks abandoned: %s", attempt.plan.job_id, outcome.reason)
             else:
                 preparation.has_succeeded = True
-                await self._wait_for_members(attempt)
+                await self._wait_for_members(attempt, preparation.names)
         finally:
             attempt.end()
             if not preparation.has_succeeded:
@@ -253,28 +279,33 @@ class MaskPool:
             self._delay_seconds = min(2 * self._delay_seconds + 1, MAXIMUM_DELAY_SECONDS)
         self._next_start_time = max(self._next_start_time, self._loop.time() + self._delay_seconds)
 
-    async def _wait_for_members(self, attempt: Attempt) -> None:
-        """Keep the attempt's messages queued for paused members, so that they obtain the masks too.
+    def _poll_unfinished_members(self, attempt: Attempt) -> dict[int, int]:
+        """Return, by worker index, the progress counter of each member that may still store the masks of `attempt`."""
+        plan, registry = attempt.plan, self._context.registry
+        ended = attempt.list_workers(attempt.state.finished | attempt.state.failed)
+        connected = set(registry.get_responsive_workers(plan.workers, MAXIMUM_CATCH_UP_SECONDS)).difference(ended)
+        heartbeats = {index: registry.links[index].heartbeat for index in connected}
+        return {
+            index: each.progress.get(plan.attempt_id, 0)
+            for index, each in heartbeats.items()
+            if each.incarnation in plan.incarnations and not each.write_error
+        }
+
+    async def _wait_for_members(self, attempt: Attempt, names: Sequence[str]) -> None:
+        """Keep the attempt's messages queued for paused members, so that they obtain the masks `names` too.
 
         The attempt keeps its memory, so a slow member delays the group's tasks no longer than a silent one. Beyond
         CATCH_UP_SECONDS of silence it also yields to first preparations. It does not yield to replacements: under long
         rotating pauses, each would lack other members and be replaced in turn.
         """
         preemption_time = self._loop.time() + CATCH_UP_SECONDS
-        plan, registry, progress, progressed_at = attempt.plan, self._context.registry, -1, self._loop.time()
+        registry, progress, progressed_at = self._context.registry, -1, self._loop.time()
         while self._loop.time() < progressed_at + CATCH_UP_SECONDS:
-            ended = attempt.list_workers(attempt.state.finished | attempt.state.failed)
-            connected = set(registry.get_responsive_workers(plan.workers, MAXIMUM_CATCH_UP_SECONDS)).difference(ended)
-            heartbeats = {index: registry.links[index].heartbeat for index in connected}
-            counters = {
-                index: each.progress.get(plan.attempt_id, 0)
-                for index, each in heartbeats.items()
-                if each.incarnation in plan.incarnations and not each.write_error
-            }
+            counters = self._poll_unfinished_members(attempt)
             are_absent = not registry.get_responsive_workers(list(counters), CATCH_UP_SECONDS)
             if not counters or (are_absent and self._lacks_objects):
                 return
-            if (are_absent or self._loop.time() > preemption_time) and self._has_tasks():
+            if (are_absent or self._loop.time() > preemption_time) and self._must_release_memory(names):
                 return
             has_silent_member = len(registry.get_responsive_workers(list(counters))) < len(counters)
             if has_silent_member or sum(counters.values()) != progress:

@@ -13,6 +13,7 @@ among them outweighs a quorum of finished workers. The first rule that applies o
     running     fewer than a quorum can still take part                 Failure(lost)
     running     a repair has lost the sender that checks the others     Failure(lost)
     running     no progress for the stall timeout                       Disconnect..., Failure(stalled)
+    running     only a new attempt has had a quorum, for too long       Disconnect..., Failure(stalled)
     running     otherwise                                               the arbiter's new decisions
     collecting  VERDICT_COUNT workers reported an invalid upload        Failure(invalid)
     collecting  a worker is named, all reported, or the window is over  Failure(inconsistent)
@@ -130,6 +131,8 @@ class AttemptState:
         self._ticked_at = now
         self._progress = -1
         self._timeout_fraction = self._degraded_seconds = self._collection_seconds = 0.0
+        self._working_seconds = 0.0
+        """The time with a quorum and without a queue, which a new attempt would need again."""
         self._last_failure = "their connections closed"
         self._reports: dict[int, int | None] = {}
         self._first_report, self._is_worker_fault = "", True
@@ -223,25 +226,26 @@ class AttemptState:
         load = self._arbiter.load
         has_progress = self._progress != previous and tick.now > load.takeover_time + TAKEOVER_SECONDS
         has_progress |= (tick.transmitting & tick.responsive).bit_count() > self._group.fault_threshold
-        if has_progress or load.is_queued or self.awaits_centers or not self._has_quorums(tick.responsive):
+        if has_progress or load.is_queued or self.awaits_centers or not self._has_quorums(live & tick.responsive):
             self._timeout_fraction = 0.0
         else:
             # The time spent waiting for a silent member must not exhaust the shorter timeout when that member resumes.
             # A preparation of leader masks needs every member, so it also waits for one that has just become silent.
             needs_all = isinstance(self._plan.task, PrepareTask) and self._plan.task.mask_format.serves_one_leader
             silent = ~tick.timely | ~tick.responsive if needs_all else ~tick.responsive
-            can_waiting_help = live & silent and self._has_quorums(live & tick.responsive)
             stall_seconds = BROKEN_LINK_STALL_SECONDS if self.has_avoidable_link else STALL_SECONDS
-            timeout_seconds = self._timeout_factor * (PAUSED_STALL_SECONDS if can_waiting_help else stall_seconds)
+            timeout_seconds = self._timeout_factor * (PAUSED_STALL_SECONDS if live & silent else stall_seconds)
             self._timeout_fraction += elapsed_seconds / timeout_seconds
         # The running workers form a quorum only together with some that have left this attempt or were omitted. Under
         # rotating pauses such an attempt advances by one hop per rotation, and a new one would not wait at all.
-        if self._has_quorums(tick.timely) and not self._has_quorums(tick.timely & live):
-            self._degraded_seconds += elapsed_seconds * (
-                STALL_SECONDS / PAUSED_STALL_SECONDS if self.is_group_busy else 1
-            )
-        elif self._has_quorums(tick.timely & live):
-            self._degraded_seconds = max(self._degraded_seconds - DEGRADED_DECAY_RATE * elapsed_seconds, 0.0)
+        # It may wait for as long as it has worked, which at most doubles the loss of the better choice.
+        rate = STALL_SECONDS / min(max(self._working_seconds, STALL_SECONDS), PAUSED_STALL_SECONDS)
+        if self._has_quorums(tick.timely & live):
+            self._working_seconds += 0.0 if load.is_queued or self.awaits_centers else elapsed_seconds
+            self._degraded_seconds = max(self._degraded_seconds - DEGRADED_DECAY_RATE * rate * elapsed_seconds, 0.0)
+        elif self._has_quorums(tick.timely):
+            rate = STALL_SECONDS / PAUSED_STALL_SECONDS if self.is_group_busy else rate
+            self._degraded_seconds += rate * elapsed_seconds
 
     def _describe_stall(self, responsive: int) -> Failure:
         workers, group_index = self._plan.workers, self._group_index

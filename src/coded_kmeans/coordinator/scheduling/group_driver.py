@@ -65,7 +65,14 @@ class GroupDriver:
         self._memory = GroupMemory(context.cluster.batch_budget_bytes)
         self._memory_queue: dict[TaskKey, None] = {}
         """The running tasks whose next attempt waits for memory, in the order of their arrival."""
-        self._masks = MaskPool(context, group_index, self._fence_revision, self._memory, self._has_priority_tasks)
+        self._masks = MaskPool(
+            context,
+            group_index,
+            self._fence_revision,
+            self._memory,
+            self._has_priority_tasks,
+            self._must_release_memory,
+        )
         self._merger, self._divider = ValidationMerger(context), BatchDivider()
         self._tasks = asyncio.TaskGroup()
         self._running: dict[TaskKey, asyncio.Task[None]] = {}
@@ -95,6 +102,13 @@ class GroupDriver:
         """Return whether a task advances, other than validations that all have their slots and their memory."""
         keys = self._running.keys() - self._waiting - self._early_keys - self._context.stalls.keys()
         return bool(keys) and (any(key.kind != "validate" for key in keys) or self._has_queued_validations())
+
+    def _must_release_memory(self, mask_names: Sequence[str]) -> bool:
+        """Return whether a task waits for memory, and no batch relies on the preparation of `mask_names`."""
+        tasks = (each.plan.task for each in self._attempts.values())
+        return bool(self._memory_queue.keys() - self._waiting) and not any(
+            set(task.masks).intersection(mask_names) for task in tasks if isinstance(task, AssignTask)
+        )
 
     def _has_queued_validations(self) -> bool:
         """Return whether one waits for memory or for a slot."""
