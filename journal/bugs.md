@@ -251,12 +251,12 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | open | [An unanswered DNS query for one etcd host delays the start of the others](bugs/unanswered-lookup-delays-etcd-start.md) |
 | given up | [An upgraded coordinator ended a coordinator of the earlier release](bugs/earlier-release-shares-store.md) |
 | given up | [A worker that first connected during a batch could not replace a paused one](bugs/late-worker-cannot-join-attempt.md) |
-| given up | [A pause abandons a batch that omits a worker without masks](bugs/pause-abandons-batch-with-masks.md) |
 | given up | [A `RowSource` that is bound to a thread fails an upload](bugs/row-source-changes-threads.md) |
 | given up | [Workers with heartbeats but no peers can stall a batch](bugs/worker-without-peers-stalls-batch.md) |
 | given up | [With S workers down, one wrong copy paused a small group](bugs/wrong-copy-pauses-small-group.md) |
 | given up | [In a group of 4 with no worker down, one wrong share blocked a download or failed a job](bugs/wrong-share-blocks-group-of-four.md) |
 | partly fixed | [Listing many datasets with `_metadata` took quadratic time](bugs/dataset-check-is-quadratic.md) |
+| partly fixed | [A pause abandons a batch that omits a worker without masks](bugs/pause-abandons-batch-with-masks.md) |
 | partly fixed | [A coordinator that was paused inside a SQLite write blocked the others](bugs/paused-sqlite-writer-blocks-cluster.md) |
 | partly fixed | [Temporary read errors on more than S workers discard finished batches](bugs/read-errors-discard-batches.md) |
 | partly fixed | [Restarts in rotation stopped a job for as long as they lasted](bugs/rolling-restarts-stop-job.md) |

@@ -32,8 +32,8 @@ They are now separate (`coordinator/masks/availability.py`). *Present* members h
 - S / 3 remains the threshold for a replacement. With 0, one worker's restart would repeat a preparation of hours.
 - Replacements made during an outage lack the absent site, so they are degraded when it returns. That is why the originals are kept.
 - With an exhausted disk budget, the objects of one attempt are evicted at a time, those on the fewest workers first.
-- A batch skips a degraded object whose preparation still waits for paused members. That keeps the fix of the
-  [wrong first rule](stored-masks.md#sizes-and-readiness).
+- A batch skipped a degraded object whose preparation still waited for paused members. That kept the fix of the
+  [wrong first rule](stored-masks.md#sizes-and-readiness), until [those members could join it](#members-that-are-behind-in-a-preparation).
 - Single use needed no change, because it never depended on the coordinator's choice. A worker that was silent during a batch keeps
   its copy, but at most S do.
 
@@ -59,6 +59,25 @@ while a resumed worker caught up. A pause that begins later can still abandon a 
 
 What remains: with 5% of the workers paused at all times, a group that has lost a whole site's masks *after the seal* almost never has a
 responsive quorum for them. Only masks of a lower degree, or an S above a site's workers plus the paused ones, would change that.
+
+## Members that are behind in a preparation
+
+The rules above all chose *whether* to run a batch without some workers, and seed 50011 kept finding a trace on which the choice was wrong. But a pause destroys nothing.
+The worker's frames of the preparation are queued, so it lacks the mask only because the batch does not wait for it, and because the first task of the job ended that preparation.
+
+| Change | The test that failed without it, in `tests/masks/test_availability.py` unless named |
+|---|---|
+| A batch includes the members that still run the preparation of its masks. `take_masks` waits while this worker runs that preparation. | A worker misses 10 s, and must replace a paused one in the first batch. |
+| After 60 s a finished preparation ends only if a task waits for memory, and no running batch has its masks. It ended for any task. | The same after 70 s, with memory for one batch |
+| Degraded masks are judged by the pauses of the last minute too. The current count is 0 for 0.3 s after each rotation, and seed 50011 started a batch 0.2 s after one. | A batch starts between two pauses. |
+| An attempt that a new one could replace waits for as long as it has run, from 8 to 60 s. A block of 8 s had ended all batches of a group together, since none then advances. At full size each has run for up to 100 s. | `tests/scheduling/test_attempt_state.py` |
+
+Single use is unchanged: a worker still deletes a mask before it deals, and nothing is opened before Q have dealt. A mask that a late worker stores after its batch has ended is on at most S workers.
+
+| Not built | Reason |
+|---|---|
+| Repair a restarted worker's shares in the memory of the batch | The F_p part has the product degree, so every holder must send. That is about 30% more traffic for each batch (an estimate), and the repair itself blocks on a pause. |
+| Start a batch without masks beside the blocked one | It needs more memory than the blocked batch holds, and the finished slices are lost all the same. |
 
 ## Pauses longer than a minute
 

@@ -1,17 +1,17 @@
 # A pause abandons a batch that omits a worker without masks
 
-State: given up. Harm: hang or crash.
+State: partly fixed. Harm: hang or crash.
 
 - **Found by:** an independent, model-run fault test.
 - **Symptom:** Two workers miss the preparation, and resume during a batch just as two others are paused. The running batches are abandoned, and
   repeated without masks. The result is exact.
-- **Cause:** Masks are never repaired, because a copy would leak, so a worker that lacks them cannot complete the batch's quorum.
-- **Fix:** Two were tried in the simulation, where the batches take 11.1 s with the repetition. Both abandon nothing, and both were rejected.
-  Waiting for the paused workers took 32.2 s, which grows with the pause. Using masks only if every connected member has them took 4.5 s, but no batch used a mask:
-  one long pause before the seal would cost a whole night its masks, instead of the running batches.
-  Since then, such a batch waits for up to 60 s while other batches of its group advance ([mask-availability.md](../mask-availability.md)).
-  It is still abandoned in a group without other work, as in the test below.
-- **Cost:** 8 s, the work of the running batches, and their masks.
-- **Test:** `tests/known_issues/test_pauses.py::test_pause_abandons_no_batch_that_omits_a_worker_without_masks` fails. Seeds 50011 and 50051 no longer
-  reach this state: each passes with masks and 11 delays of the seal from 2 to 40 s. The original delay was not recorded. They run with 10 s in
-  `tests/simulation/test_rotating_pauses.py`.
+- **Cause:** A batch omitted every worker that had not stored its masks yet, and the seal ended the preparation from which that worker would have obtained them.
+  Masks are never repaired, because a copy would leak.
+- **Fix:** A batch includes the members that still run the preparation, and keeps it running. Such a worker waits for its mask, and then joins like any paused one
+  ([mask-availability.md](../mask-availability.md#members-that-are-behind-in-a-preparation)).
+  Two earlier trials in the simulation were rejected, against 11.1 s with the repetition. Waiting for the paused workers took 32.2 s, which grows with the pause.
+  Using masks only if every connected member has them took 4.5 s, but no batch used a mask: one long pause before the seal would cost a whole night its masks.
+  **What remains:** a worker that has restarted, or whose preparation had to free its memory after 60 s, has no share. With fewer than Q shares a mask is unusable.
+- **Cost:** In that remaining case, 8 to 60 s, the work of the running batches, and their masks.
+- **Test:** `test_workers_that_missed_a_preparation_replace_paused_ones` in `tests/simulation/test_rotating_pauses.py` was an expected failure.
+  `tests/known_issues/test_pauses.py::test_pause_abandons_no_batch_whose_masks_a_restart_has_discarded` shows the remainder.
