@@ -389,6 +389,20 @@ def test_busy_group_continues_only_one_run_after_a_paused_leader_resumes(pause_t
     assert step_count < 11.1 * batch.step_count
 
 
+def test_short_pause_repeats_no_run_while_most_runs_of_a_small_pass_are_active():
+    """Under half of the workers lead, but every run occupies all followers."""
+    batch = Batch(GroupParameters(30, 2, 3, 2), 12, step_count=100)
+    run_slow_steps(batch, [TICK_SECONDS] * 30, lambda now: {"paused": [0] * (5 <= now < 10)})
+    assert len(batch.steps) == 12
+
+
+def test_slow_leader_that_misses_some_heartbeats_is_replaced():
+    """Behind a congested uplink a step takes 5 s, which is below every timeout of a leader that was just silent."""
+    batch = Batch(GROUPS[4], 11, step_count=120)
+    run_slow_steps(batch, [5] + [TICK_SECONDS] * 13, lambda now: {"paused": [0] * (now % 2.5 == 2)})
+    assert len(batch.steps) == 12 and batch.steps[0] < 15
+
+
 @pytest.mark.parametrize("slice_counts", [(7,), (3, 4), (11, 10), (11, 11, 6)])
 def test_runs_of_all_lanes_spread_evenly_over_the_sites(slice_counts):
     (pool := LeaderPool()).set_sites([LeaderSite((start, start + 1)) for start in range(0, 14, 2)])

@@ -39,6 +39,8 @@ class LeaderPool:
         self._slow_times: dict[int, float] = {}
         self._speeds: dict[int, float] = {}
         self._sites: Sequence[LeaderSite] = ()
+        self.peak_leader_count = 0
+        """The most workers that have had runs at once, since none had."""
 
     def set_sites(self, sites: Sequence[LeaderSite]) -> None:
         """The leaders of a site that is expected to be slow start with that speed, and measurements replace it."""
@@ -72,6 +74,9 @@ class LeaderPool:
             for position, weight in weights.items():
                 loads[position] += (weight - lane_weights[position]) / lane_count
         return loads
+
+    def record_leader_count(self, leader_count: int) -> None:
+        self.peak_leader_count = max(self.peak_leader_count, leader_count) if leader_count else 0
 
     def is_idle(self, leaders: int, busy_limit: float) -> bool:
         """Return whether fewer than `busy_limit` of `leaders` have a run, and no slice waits for a leader."""

@@ -18,8 +18,10 @@ together, and the links would idle through their successors' prologues (journal/
     would need, of a median     more than BUSY_RUN_FACTOR     more than IDLE_RUN_FACTOR
     run's time
 
-In an idle group a further run has its leader to itself. So there the grace period, and the median time for a run that
-has exceeded it, are divided by the runs that share the earlier leader in all lanes (journal/pass-tails.md).
+The last rule takes a timely leader's recent rate, and the mean rate of any run that has exceeded the median time.
+A group is idle once under half of its peak number of leaders have runs, or at most S. In an idle group a further run
+has its leader to itself. So there the grace period, and the median time for a run that has exceeded it, are divided by
+the runs that share the earlier leader in all lanes (journal/pass-tails.md).
 The last two rules apply only if the leaders can be the cause: see `_can_judge_timely_leaders`.
 A further run costs a busy group as much as it gains, so there it only keeps a batch from holding its memory for long,
 and of two advancing runs only the one that is ahead continues. On saturated links, all windows and timeouts grow with
@@ -246,7 +248,9 @@ class SliceAgreement:
         return tuple(cancelled)
 
     def _is_idle(self) -> bool:
-        return self._load.pool.is_idle(self._load.timely, self._group.size / 2)
+        """Few runs can saturate the followers or the uplinks, so the reference is their peak, not the group's size."""
+        busy_limit = max(self._load.pool.peak_leader_count / 2, self._group.fault_threshold + 1)
+        return self._load.pool.is_idle(self._load.timely, min(busy_limit, self._group.size / 2))
 
     def _cancel_redundant_runs(self, now: float) -> tuple[int, ...]:
         """In a busy group, cancel and return the second run of each slice or its first, once the other is ahead.
@@ -298,6 +302,7 @@ class SliceAgreement:
                 if now < run.history[-1][0] + self._timeout_factor * STAGGER_TIMEOUT_SECONDS:
                     steps.append(run.reported_step)
         weights = load.pool.add_run_weights()
+        load.pool.record_leader_count(len(weights))
         for run in self._runs.values():
             if run.is_active:
                 run.weight = max(weights[run.leader], 1.0)
@@ -359,6 +364,11 @@ class SliceAgreement:
         short_window_seconds, long_window_seconds, stall_seconds = (
             self._timeout_factor * each for each in (IDLE_WINDOW_SECONDS, BUSY_WINDOW_SECONDS, STALL_SECONDS)
         )
+        # A leader behind a congested link also misses heartbeats, so the other rules take its long steps for pauses.
+        if self._judges_timely_leaders and (age := now - run.history[0][0]) > max(median_seconds, long_window_seconds):
+            limit_seconds = (IDLE_RUN_FACTOR if is_idle else BUSY_RUN_FACTOR) * median_seconds
+            if age * (self._step_count - run.reported_step) > limit_seconds * run.reported_step:
+                return True
         if not self._load.timely >> run.leader & 1:
             idle_timeout_seconds = run.grace_seconds / run.peak_weight
             timeout_seconds = idle_timeout_seconds if is_idle else max(2 * run.grace_seconds, long_window_seconds)
