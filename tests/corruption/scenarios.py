@@ -81,7 +81,7 @@ class PreparationScenario(Scenario):
         bits, minima = test_masks(values, value_masks, mask_format.scale)
         outputs = [
             bits,
-            concatenate([*([convert_with_label_masks(labels, label_masks)] if has_labels else []), *minima]),
+            concatenate([*([reshare(convert_with_label_masks(labels, label_masks))] if has_labels else []), *minima]),
         ]
         batch.outputs = dict(zip([BINARY_FIELD.name, PRIME_FIELD.name], run_slices(program, outputs), strict=True))
         return batch

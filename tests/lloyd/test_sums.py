@@ -8,7 +8,7 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
 from coded_kmeans.lloyd.sums import expand_one_hot, list_slot_parts, prefers_triple_products, sum_triple_products
 from coded_kmeans.mpc.slices.primitives import reshare, reshare_slot_sum
-from tests.support.protocol import ALL_FAULTS, Faults, Network, wrap_in_slice
+from tests.support.protocol import ALL_FAULTS, Faults, Input, Network, wrap_in_slice
 from tests.support.sharing import SEEDS, draw_groups, open_shares, share_secrets
 
 MAIN_GROUP = GroupParameters(150, 15, 15, 2)
@@ -18,7 +18,7 @@ def share_labels(group, cluster_count, generator):
     labels = generator.integers(cluster_count, size=(group.slot_count, 24))
     labels[0, :2] = 0, cluster_count - 1
     bits = labels[:, None] >> np.arange((cluster_count - 1).bit_length())[:, None] & 1
-    return labels, share_secrets(PRIME_FIELD, group, group.degree, bits, generator)
+    return labels, Input(share_secrets(PRIME_FIELD, group, group.product_degree, bits, generator), group.product_degree)
 
 
 def check_triple_products(network, cluster_count, seed):
@@ -40,7 +40,7 @@ def test_one_hot_vector(cluster_count):
     labels, bits = share_labels(group, cluster_count, np.random.default_rng(0))
 
     def expand_bits(bits):
-        return expand_one_hot(reshare(bits), cluster_count)  # A slice needs at least one exchange.
+        return expand_one_hot(reshare(bits), cluster_count)
 
     one_hot = Network(group).run_function(wrap_in_slice(expand_bits), bits)
     np.testing.assert_array_equal(
@@ -61,9 +61,8 @@ def test_triple_products_in_the_main_group():
 
 
 def test_triple_products_are_chosen_only_for_large_slices_of_many_clusters_and_few_features():
-    assert [prefers_triple_products(MAIN_GROUP, count, 33, 10**5) for count in (2, 16, 37, 64, 256)] == [False] * 3 + [
-        True
-    ] * 2
+    counts = 2, 16, 37, 64, 256
+    assert [count for count in counts if prefers_triple_products(MAIN_GROUP, count, 33, 10**5)] == [37, 64, 256]
     assert not prefers_triple_products(GroupParameters(12, 3, 3, 2), 64, 33, 10**5)
     assert not prefers_triple_products(MAIN_GROUP, 64, 130, 10**6)
     assert not prefers_triple_products(MAIN_GROUP, 64, 33, 200)

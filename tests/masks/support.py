@@ -13,7 +13,7 @@ from coded_kmeans.mpc.masks.labels import compute_label_masks, convert_with_labe
 from coded_kmeans.mpc.masks.storage import load_stored_masks
 from coded_kmeans.mpc.masks.values import compute_value_masks, open_masked_values
 from coded_kmeans.mpc.runtime.session import ProtocolError
-from coded_kmeans.mpc.slices.primitives import evaluate_circuit
+from coded_kmeans.mpc.slices.primitives import evaluate_circuit, reshare
 from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.mpc.slices.runner import run_slices
 from coded_kmeans.planning.programs import build_program
@@ -116,6 +116,7 @@ def bind_label_conversion(shares, mask_format, names, mask_count=1):
         else:
             masks = compute_label_masks(program, mask_format.label_unit_count)
         own_bits = program.load_columns(bits, -(-len(bits) // program.slice_count))
-        return run_slices(program, [convert_with_label_masks(own_bits, masks)])[0].reshape(-1)[: len(bits) * LANE_COUNT]
+        (converted,) = run_slices(program, [reshare(convert_with_label_masks(own_bits, masks))])
+        return converted.reshape(-1)[: len(bits) * LANE_COUNT]
 
     return bind_function(convert_bits, shares)

@@ -13,6 +13,7 @@ from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.runtime.program import Program
 from coded_kmeans.mpc.runtime.session import ProtocolError
 from coded_kmeans.mpc.slices.messages import REPLY
+from coded_kmeans.mpc.slices.primitives import reshare
 from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.mpc.slices.runner import PAD_STAGE, run_slices
 from tests.masks.support import bind_label_conversion, check_corrupted_preparations, prepare_objects
@@ -80,7 +81,7 @@ def create_scenario(group, coalition, use_count=1):
 
     @wrap_in_slice
     def convert_bits(bits, *masks):
-        return labels.convert_with_label_masks(bits, labels.LabelMasks(*masks))
+        return reshare(labels.convert_with_label_masks(bits, labels.LabelMasks(*masks)))
 
     def run_scenario(recorder, variant):
         outputs = recorder.run_attempt(Network(group), build_preparation)

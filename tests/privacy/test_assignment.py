@@ -16,33 +16,38 @@ from coded_kmeans.lloyd import assignment, sums
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.masks.slicing import Slicing
 from coded_kmeans.mpc.runtime.messages import INPUT_STEP, InputDecision
+from coded_kmeans.mpc.slices.follower import Follower
 from coded_kmeans.mpc.slices.messages import RunSchedule
 from coded_kmeans.mpc.slices.primitives import evaluate_circuit, reshare_slot_sum
+from tests.privacy.comparison_support import share_slots
 from tests.privacy.slice_support import Script, bind_slices, list_runs, patch_agreement, set_pad_degree
 from tests.support import scenarios
 from tests.support.audit import RankTest
-from tests.support.protocol import Network
+from tests.support.protocol import Input, Network
 
 GROUP = GroupParameters(5, 1, 0)
 """The smallest group with two parts."""
-CLUSTER_COUNT, COLUMN_COUNT = 4, 2
+COLUMN_COUNT = 2
+parametrize_groups = pytest.mark.parametrize(
+    ("group", "coalition"),
+    [(GROUP, (4,)), (GroupParameters(7, 1, 0, 2), (1,)), (GroupParameters(9, 2, 0), (3, 8))],
+    ids=["T1", "E2", "T2"],
+)
 
 
-def measure_sum_leak(group, coalition):
+def measure_sum_leak(group, coalition, label_bits=2):
     """The variants permute the same labeled rows. The view includes the whole polynomials of the totals."""
     row_count = group.slot_count * COLUMN_COUNT
-    labels = np.arange(row_count) % CLUSTER_COUNT
-    table = np.column_stack([labels & 1, labels >> 1, np.arange(row_count) ** 2 + 1])
+    labels = np.arange(row_count)[:, None] * 5
+    table = np.column_stack([labels >> np.arange(label_bits) & 1, np.arange(row_count) ** 2 + 1])
 
     def sum_rows(values):
-        return reshare_slot_sum(sums.sum_triple_products(values[2:], values[:2], CLUSTER_COUNT))
+        return reshare_slot_sum(sums.sum_triple_products(values[-1:], values[:-1], 2**label_bits))
 
     def run_scenario(recorder, variant):
-        secrets = np.random.default_rng([2, variant]).permutation(table).reshape(-1, COLUMN_COUNT, 3).swapaxes(1, 2)
-        shares = scenarios.create_inputs(
-            PRIME_FIELD, group, coalition, group.degree, 3 * COLUMN_COUNT, variant, secrets
-        )
-        outputs = recorder.run_attempt(Network(group), bind_slices(sum_rows, shares.reshape(group.size, 1, 3, -1)))
+        rows = np.random.default_rng([2, variant]).permutation(table).reshape(group.slot_count, COLUMN_COUNT, -1)
+        shares = share_slots(group, coalition, rows.swapaxes(1, 2).astype(object), variant)
+        outputs = recorder.run_attempt(Network(group), bind_slices(sum_rows, shares[:, None]))
         recorder.record_download([outputs[position]["0"] for position in range(group.size)], group.size)
 
     assert len(sums.list_slot_parts(group)) > 1
@@ -50,13 +55,43 @@ def measure_sum_leak(group, coalition):
         return RankTest(run_scenario, (*coalition, group.size)).measure_leak(PRIME_FIELD)
 
 
-@pytest.mark.parametrize(
-    ("group", "coalition"),
-    [(GROUP, (4,)), (GroupParameters(7, 1, 0, 2), (1,)), (GroupParameters(9, 2, 0), (3, 8))],
-    ids=["T1", "E2", "T2"],
-)
+def measure_monomial_leak(group, coalition):
+    """Three bits of the product degree take one step each for themselves, their pairs and their triple."""
+
+    def reshare_monomials(bits):
+        return sums._reshare_monomials(bits, list(range(1, 8)), sums._load_selectors(bits.program))
+
+    def run_scenario(recorder, variant):
+        secrets = np.random.default_rng([2, variant]).integers(2, size=(group.slot_count, 1, 3, 1)).astype(object)
+        bits = Input(share_slots(group, coalition, secrets, variant, group.product_degree), group.product_degree)
+        recorder.run_attempt(Network(group), bind_slices(reshare_monomials, bits))
+
+    with patch_agreement(Script(list_runs(coalition[0]), coalition)):
+        return RankTest(run_scenario, coalition).measure_leak(PRIME_FIELD)
+
+
+@parametrize_groups
+def test_products_of_parts_reveal_nothing(group, coalition):
+    assert measure_monomial_leak(group, coalition) == 0
+
+
+@pytest.mark.parametrize("step", [1, 2], ids=["pairs", "triple"])
+def test_products_of_parts_leak_without_their_pads(monkeypatch, step):
+    def omit_pads(follower, exchange, shares):
+        return shares if follower.step == step else add_pads(follower, exchange, shares)
+
+    add_pads = Follower._add_pads
+    monkeypatch.setattr(Follower, "_add_pads", omit_pads)
+    assert measure_monomial_leak(GROUP, (4,)) > 0
+
+
+@parametrize_groups
 def test_triple_products_reveal_only_the_totals(group, coalition):
     assert measure_sum_leak(group, coalition) == 0
+
+
+def test_triple_products_with_a_digit_of_two_bits_reveal_only_the_totals():
+    assert measure_sum_leak(GROUP, (4,), label_bits=3) == 0
 
 
 def test_other_slots_of_a_part_leak_unless_they_are_multiplied_by_zero(monkeypatch):

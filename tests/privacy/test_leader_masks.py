@@ -5,22 +5,26 @@ second fixes what a leader opens in a preparation and in a later batch, as compa
 """
 
 import functools
+import math
+from typing import NamedTuple
 
 import numpy as np
 import pytest
 
 from coded_kmeans.circuits.comparators import RIPPLE, build_sign_circuit, list_pair_counts
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
+from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.coding.rmfe import EMBED
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME, PRIME_BITS, PRIME_FIELD
 from coded_kmeans.mpc.masks import comparisons, leader_masks, leader_pads, leader_storage
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.masks.leader_masks import LeaderMasks
-from coded_kmeans.mpc.primitives.sources import sample_polynomials
-from coded_kmeans.mpc.runtime.program import Program, concatenate
+from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
+from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate
 from coded_kmeans.mpc.slices.follower import Follower
 from coded_kmeans.mpc.slices.leader_runs import OwnSliceReport, SingleEpochReport
+from coded_kmeans.mpc.slices.pads import count_anchor_sets
 from coded_kmeans.mpc.slices.primitives import open_and_retain, plan_retention
 from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.mpc.slices.runner import run_slices
@@ -35,8 +39,22 @@ from tests.support.sharing import extract_bits, open_shares
 GROUP, PAIR_GROUP = GroupParameters(3, 1, 0), GroupParameters(5, 2, 0)
 """In PAIR_GROUP, workers 0 and 1 form the first set of anchors, and 2 and 3 the second. Worker 4 uses the second."""
 EPOCH_FORMAT, FORMAT = (MaskFormat(1, width, serves_one_leader=True) for width in (1, 2))
-VALUE_COUNT, WORD_BITS = 3, FORMAT.stored_bit_count
+WORD_BITS = FORMAT.stored_bit_count
 TABLE_NAMES = leader_pads.LeaderPads._fields
+
+
+class Setup(NamedTuple):
+    """A tournament compares one value more than `mask_format` has units: 3 or 4, in two rounds."""
+
+    group: GroupParameters
+    coalition: tuple
+    mask_format: MaskFormat
+
+
+SINGLE_SETUP, PAIR_SETUP = Setup(GROUP, (0,), FORMAT), Setup(PAIR_GROUP, (0, 4), FORMAT)
+PACKED_SETUP = Setup(GroupParameters(5, 1, 0), (0,), EPOCH_FORMAT)
+parametrize_fields = pytest.mark.parametrize("field", [PRIME_FIELD, BINARY_FIELD], ids=["prime", "binary"])
+parametrize_larger_setups = pytest.mark.parametrize("setup", [PAIR_SETUP, PACKED_SETUP], ids=["t_2", "two_slots"])
 
 
 def create_secrets(group, coalition, name, shape, variant):
@@ -97,12 +115,12 @@ def test_openings_of_a_further_leader_leak():
     assert measure_epoch_leak("factors", (0, 4), (0, 4, 1), published_leader=1) > 0
 
 
-def derive_slots(values):
+def derive_slots(values, leader):
     """Return factors[slot, :], word[slot, :] and `v`[slot, :], with which values[slot, value, lane] open constants."""
     rounds = []
     for index, pair_count in enumerate(list_pair_counts(values.shape[1])):
         left, right = (values[:, side : 2 * pair_count : 2].reshape(len(values), -1) for side in range(2))
-        base, masked, opened_sign, difference, word_difference = sample_constants(index, 5, *left.shape)
+        base, masked, opened_sign, difference, word_difference = sample_constants(8 * leader + index, 5, *left.shape)
         is_flipped = ((right < left) ^ (opened_sign % 2 == 1)).astype(object)
         a, product = (1 - 2 * is_flipped) * base**2 % PRIME, masked - (right - left) * FORMAT.scale
         code_output = (difference + product + (is_flipped << PRIME_BITS - 1)) % PRIME
@@ -114,75 +132,124 @@ def derive_slots(values):
     return np.hstack([a, b]), embed_top_bits(word, WORD_BITS).reshape(len(word), -1), code_output
 
 
-def create_tables(slots, part, variant):
-    """Return tables[worker, 1, anchor, :] that give leader 0 `slots`. Its own table is the same in all variants."""
-    rows = np.resize(slots, (1, 2 * part.element_count)).reshape(1, 1, 2, -1)
-    own_row = EMBED[np.ones_like(rows[:, :, :1])] if part.has_secrets else rows[:, :, :1] * 0 + 1
-    shares = share_slots(GROUP, (0,), own_row, 0), share_slots(GROUP, (0,), rows, variant)
-    return np.concatenate(shares, axis=2)
+def create_tables(group, coalition, variant, leader_slots, part):
+    """Return tables[worker, 1, anchor, :] that give the leader `coalition[i]` the slots `leader_slots[i]`.
+
+    Every member skips the first set of anchors, whose tables are the same in all variants.
+    """
+    set_count, code = count_anchor_sets(group) - 1, get_code(part.field, group)
+    rows = np.array([[np.resize(row, (set_count, part.element_count)) for row in slots] for slots in leader_slots])
+    pads = share_slots(group, coalition, rows.transpose(1, 2, 0, 3), variant)
+    first_rows = EMBED[np.ones_like(rows[:, :, 0])] if part.has_secrets else rows[:, :, 0] * 0 + 1
+    tables = [share_slots(group, coalition, first_rows.swapaxes(0, 1), 0)]
+    for index in range(set_count):
+        anchors = tuple(range((index + 1) * len(coalition), (index + 2) * len(coalition)))
+        weights = code.get_interpolation(coalition, anchors)
+        tables.append(np.array([part.field.matmul(weights, each[index].copy(), bit_transposed=True) for each in pads]))
+    return np.concatenate(tables, axis=1)[:, None]
+
+
+def sample_zero_slots(batch, degree, shape):
+    """Return polynomials that are uniform over those of `degree` whose slots are zero."""
+    group, count = batch.group, math.prod(shape)
+    width = -(-count // group.privacy_threshold)
+    take_pads = batch.deal.reserve_pads(ExtractedPadPool, PRIME_FIELD, degree - group.slot_count, width)
+
+    async def run(session, _):
+        factor = math.prod(session.position - slot for slot in get_code(PRIME_FIELD, group).slot_points) % PRIME
+        return [PRIME_FIELD.multiply(np.concatenate(take_pads().shares)[:count], factor).reshape(shape)]
+
+    batch.add_operation(run, [], [output := Sharing(batch, PRIME_FIELD, degree, shape)])
+    return output
 
 
 @pytest.fixture
 def measure_mask_leak(monkeypatch):
-    """Worker 0 leads a run of a preparation, stores its object, and then leads a tournament with it.
+    """Every worker leads a run of a preparation and stores its object. `leaders` then lead a tournament each.
 
-    With T = 1, a second leader has half of worker 0's pads, and worker 0 has dealt the others.
+    The coalition has T members, so their pads determine those of every other leader, but for the first set of anchors.
     """
     monkeypatch.setattr(MaskFormat, "validate", lambda *_: None)
-    deal_tables, parts = leader_storage.deal_tables, FORMAT.list_table_parts(GROUP)
-    slot_factors = (np.arange(GROUP.size, dtype=object)[:, None] - GROUP.size) % PRIME
+    deal_tables = leader_storage.deal_tables
 
-    def patch_sources(values, variant, code_degree):
-        *table_slots, code_output = derive_slots(values)
+    def patch_sources(setup, values, variant, code_degree):
+        group, coalition, mask_format = setup
+        *table_slots, code_outputs = zip(*(derive_slots(values, leader) for leader in coalition), strict=True)
+        own_outputs = dict(zip(coalition, code_outputs, strict=True))
+        slots = np.stack([own_outputs.get(leader, code_outputs[0]) for leader in range(group.size)], axis=1)
 
         def deal_derived_tables(batch, mask_format):
-            factors, word = map(functools.partial(create_tables, variant=variant), table_slots, parts)
+            create_table = functools.partial(create_tables, group, coalition, variant)
+            factors, word = map(create_table, table_slots, mask_format.list_table_parts(group))
             return deal_tables(batch, mask_format)._replace(
                 factors=add_input(batch, factors), word=add_input(batch, word)
             )
 
         def sample_derived_words(program, *_):
-            batch, slots = program.batch, np.repeat(code_output[:, None], GROUP.size, axis=1)
-            outputs = add_input(batch, share_slots(GROUP, (0,), slots, variant))
-            if code_degree > GROUP.degree:
-                quotients = sample_polynomials(batch, PRIME_FIELD, *outputs.shape)
-                outputs += quotients * add_input(batch, slot_factors.astype(np.uint64))
-            word = share_slots(GROUP, (0,), embed_top_bits(code_output, WORD_BITS), variant)
-            return outputs, program.load_whole(add_input(batch, word))
+            batch = program.batch
+            outputs = add_input(batch, share_slots(group, coalition, slots, variant))
+            if code_degree > group.degree:
+                outputs += sample_zero_slots(batch, code_degree, outputs.shape)
+            words = np.stack([embed_top_bits(each, WORD_BITS) for each in slots.swapaxes(0, 1)], axis=1)
+            return outputs, program.load_rows(add_input(batch, share_slots(group, coalition, words, variant)))[0]
 
         monkeypatch.setattr(leader_storage, "deal_tables", deal_derived_tables)
         monkeypatch.setattr(leader_masks, "sample_words", sample_derived_words)
 
-    def measure(field, leaders=(0,), code_degree=GROUP.product_degree, is_exact=True):
+    def measure(field, setup=SINGLE_SETUP, leaders=None, code_degree=None, is_exact=True):
+        (group, coalition, mask_format), leaders = setup, leaders or setup.coalition
+
         def run_scenario(recorder, variant):
-            shape = 1, VALUE_COUNT, LANE_COUNT
+            shape = group.slot_count, mask_format.count_units(group) + 1, LANE_COUNT
             values = np.random.default_rng([2, variant]).integers(2, size=shape).astype(object)
-            patch_sources(values, variant, code_degree)
-            objects = collect_objects(recorder.run_attempt(Network(GROUP), bind_preparation(FORMAT, 1)))
-            (network := Network(GROUP)).objects = objects
-            shares = share_slots(GROUP, (0,), np.tile(values, len(leaders)), variant, GROUP.product_degree)
-            build_program = bind_tournament(Input(shares, GROUP.product_degree), FORMAT, objects, len(leaders), 1)
+            patch_sources(setup, values, variant, code_degree or group.product_degree)
+            objects = collect_objects(recorder.run_attempt(Network(group), bind_preparation(mask_format, 1)))
+            (network := Network(group)).objects = objects
+            shares = share_slots(group, coalition, np.tile(values, len(leaders)), variant, group.product_degree)
+            build_program = bind_tournament(Input(shares, group.product_degree), mask_format, objects, len(leaders), 1)
             outputs = {key: each["0"] for key, each in recorder.run_attempt(network, build_program).items()}
-            bits = extract_bits(open_shares(BINARY_FIELD, GROUP, outputs))
-            assert not is_exact or (bits[:, 0, 0] + 2 * bits[:, 1, 0] == values.argmin(axis=1)).all()
+            bits = extract_bits(open_shares(BINARY_FIELD, group, outputs))
+            assert not is_exact or (bits[:, 0] + 2 * bits[:, 1] == values.argmin(axis=1)[:, None]).all()
 
         with (
-            patch_agreement(Script(list_runs(*range(GROUP.size)), (0,)), OwnSliceReport),
-            patch_agreement(Script(list_runs(*leaders), (0,)), SingleEpochReport),
+            patch_agreement(Script(list_runs(*range(group.size)), coalition), OwnSliceReport),
+            patch_agreement(Script(list_runs(*leaders), coalition), SingleEpochReport),
             omit_binary_checks(field),
         ):
-            return RankTest(run_scenario, (0,)).measure_field_leak(field)
+            return RankTest(run_scenario, coalition).measure_field_leak(field)
 
     return measure
 
 
 @pytest.mark.parametrize(("field", "leaders"), [(PRIME_FIELD, (0, 1)), (BINARY_FIELD, (0,))], ids=["prime", "binary"])
 def test_preparation_and_tournament_reveal_nothing_to_their_leader(measure_mask_leak, field, leaders):
-    assert measure_mask_leak(field, leaders) == 0
+    assert measure_mask_leak(field, leaders=leaders) == 0
+
+
+@parametrize_fields
+@parametrize_larger_setups
+def test_preparation_and_tournament_reveal_nothing_to_t_leaders_or_in_several_slots(measure_mask_leak, field, setup):
+    assert measure_mask_leak(field, setup) == 0
 
 
 def test_preparation_leaks_with_a_code_output_of_the_stored_degree(measure_mask_leak):
     assert measure_mask_leak(PRIME_FIELD, code_degree=GROUP.degree) > 0
+
+
+@parametrize_larger_setups
+def test_preparation_leaks_if_the_code_output_lacks_the_top_coefficient(measure_mask_leak, setup):
+    assert measure_mask_leak(PRIME_FIELD, setup, code_degree=setup.group.product_degree - 1) > 0
+
+
+def test_stored_pad_leaks_only_if_two_leaders_use_it(monkeypatch, measure_mask_leak):
+    def combine_with_first_pad(*arguments):
+        pads = combine_tables(*arguments)
+        return pads._replace(product_pads=pads.product_pads[[0] * PAIR_GROUP.size])
+
+    combine_tables = leader_storage.combine_tables
+    monkeypatch.setattr(leader_storage, "combine_tables", combine_with_first_pad)
+    assert measure_mask_leak(PRIME_FIELD, PAIR_SETUP, leaders=(4,)) == 0
+    assert measure_mask_leak(PRIME_FIELD, PAIR_SETUP) > 0
 
 
 def test_masked_difference_leaks_without_its_stored_pad(monkeypatch, measure_mask_leak):
@@ -195,7 +262,8 @@ def test_masked_difference_leaks_without_its_stored_pad(monkeypatch, measure_mas
     assert measure_mask_leak(PRIME_FIELD) > 0
 
 
-def test_top_bit_leaks_without_the_pad_of_its_product(monkeypatch, measure_mask_leak):
+@pytest.mark.parametrize("setup", [SINGLE_SETUP, PAIR_SETUP, PACKED_SETUP], ids=["t_1", "t_2", "two_slots"])
+def test_top_bit_leaks_without_the_pad_of_its_product(monkeypatch, measure_mask_leak, setup):
     def omit_pads(follower, exchange, shares):
         if exchange.stage == "minima":
             return BINARY_FIELD.multiply(shares, int(EMBED[15]))
@@ -203,7 +271,7 @@ def test_top_bit_leaks_without_the_pad_of_its_product(monkeypatch, measure_mask_
 
     add_pads = Follower._add_pads
     monkeypatch.setattr(Follower, "_add_pads", omit_pads)
-    assert measure_mask_leak(BINARY_FIELD) > 0
+    assert measure_mask_leak(BINARY_FIELD, setup) > 0
 
 
 @pytest.mark.parametrize("first_run_length", [RIPPLE, 1], ids=["ripple", "shallow"])

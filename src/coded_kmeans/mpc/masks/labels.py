@@ -49,11 +49,11 @@ def compute_label_masks(program: SliceProgram, unit_count: int) -> LabelMasks:
 
 
 def convert_with_label_masks(bits: Sharing, masks: LabelMasks) -> Sharing:
-    """Return degree-D F_p bits[..., unit * lane] of the embedded bits[..., unit]. `masks` serve nothing else (leak)."""
+    """Return F_p bits[..., unit * lane] of degree 2 D for embedded bits[..., unit]. `masks` serve only this (leak)."""
     if len(masks.binary) < bits.size:
         raise ValueError(f"{len(masks.binary)} units of label masks cannot hide {bits.size} units")
     bits.program.stage = "convert to prime"
     masked = bits.reshape(-1, 1) + masks.binary[: bits.size, None]
     dealt = open_and_translate(masked, create_prime_direction(bits.program.group))
     differences = dealt - masks.prime[: bits.size * LANE_COUNT]
-    return reshare(differences * differences).reshape(*bits.shape[:-1], -1)
+    return (differences * differences).reshape(*bits.shape[:-1], -1)
