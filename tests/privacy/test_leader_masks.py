@@ -53,7 +53,7 @@ class Setup(NamedTuple):
 
 SINGLE_SETUP, PAIR_SETUP = Setup(GROUP, (0,), FORMAT), Setup(PAIR_GROUP, (0, 4), FORMAT)
 PACKED_SETUP = Setup(GroupParameters(5, 1, 0), (0,), EPOCH_FORMAT)
-parametrize_fields = pytest.mark.parametrize("field", [PRIME_FIELD, BINARY_FIELD], ids=["prime", "binary"])
+ATTEMPTS = "preparation", "tournament"
 parametrize_larger_setups = pytest.mark.parametrize("setup", [PAIR_SETUP, PACKED_SETUP], ids=["t_2", "two_slots"])
 
 
@@ -173,7 +173,7 @@ def measure_mask_leak(monkeypatch):
     deal_tables = leader_storage.deal_tables
 
     def patch_sources(setup, values, variant, code_degree):
-        group, coalition, mask_format = setup
+        group, coalition, _ = setup
         *table_slots, code_outputs = zip(*(derive_slots(values, leader) for leader in coalition), strict=True)
         own_outputs = dict(zip(coalition, code_outputs, strict=True))
         slots = np.stack([own_outputs.get(leader, code_outputs[0]) for leader in range(group.size)], axis=1)
@@ -196,14 +196,22 @@ def measure_mask_leak(monkeypatch):
         monkeypatch.setattr(leader_storage, "deal_tables", deal_derived_tables)
         monkeypatch.setattr(leader_masks, "sample_words", sample_derived_words)
 
-    def measure(field, setup=SINGLE_SETUP, leaders=None, code_degree=None, is_exact=True):
+    def measure(field, setup=SINGLE_SETUP, leaders=None, code_degree=None, is_exact=True, attempts=ATTEMPTS):
+        """The view is that of `attempts`."""
         (group, coalition, mask_format), leaders = setup, leaders or setup.coalition
+        build_preparation = bind_preparation(mask_format, 1)
+        prepare_once = functools.cache(lambda _variant: Network(group).run(build_preparation))
 
         def run_scenario(recorder, variant):
             shape = group.slot_count, mask_format.count_units(group) + 1, LANE_COUNT
             values = np.random.default_rng([2, variant]).integers(2, size=shape).astype(object)
             patch_sources(setup, values, variant, code_degree or group.product_degree)
-            objects = collect_objects(recorder.run_attempt(Network(group), bind_preparation(mask_format, 1)))
+            is_recorded = "preparation" in attempts
+            outputs = recorder.run_attempt(Network(group), build_preparation) if is_recorded else prepare_once(variant)
+            if "tournament" in attempts:
+                run_tournament(recorder, variant, values, collect_objects(outputs))
+
+        def run_tournament(recorder, variant, values, objects):
             (network := Network(group)).objects = objects
             shares = share_slots(group, coalition, np.tile(values, len(leaders)), variant, group.product_degree)
             build_program = bind_tournament(Input(shares, group.product_degree), mask_format, objects, len(leaders), 1)
@@ -226,10 +234,16 @@ def test_preparation_and_tournament_reveal_nothing_to_their_leader(measure_mask_
     assert measure_mask_leak(field, leaders=leaders) == 0
 
 
-@parametrize_fields
 @parametrize_larger_setups
-def test_preparation_and_tournament_reveal_nothing_to_t_leaders_or_in_several_slots(measure_mask_leak, field, setup):
-    assert measure_mask_leak(field, setup) == 0
+def test_prime_messages_reveal_nothing_to_t_leaders_or_in_several_slots(measure_mask_leak, setup):
+    assert measure_mask_leak(PRIME_FIELD, setup) == 0
+
+
+@pytest.mark.parametrize("attempt", ATTEMPTS)
+@parametrize_larger_setups
+def test_binary_messages_reveal_nothing_to_t_leaders_or_in_several_slots(measure_mask_leak, setup, attempt):
+    """Each bit of the pads costs an execution, so only the smallest group has both attempts in one view."""
+    assert measure_mask_leak(BINARY_FIELD, setup, attempts=[attempt]) == 0
 
 
 def test_preparation_leaks_with_a_code_output_of_the_stored_degree(measure_mask_leak):
@@ -238,7 +252,8 @@ def test_preparation_leaks_with_a_code_output_of_the_stored_degree(measure_mask_
 
 @parametrize_larger_setups
 def test_preparation_leaks_if_the_code_output_lacks_the_top_coefficient(measure_mask_leak, setup):
-    assert measure_mask_leak(PRIME_FIELD, setup, code_degree=setup.group.product_degree - 1) > 0
+    degree = setup.group.product_degree - 1
+    assert measure_mask_leak(PRIME_FIELD, setup, code_degree=degree, attempts=["preparation"]) > 0
 
 
 def test_stored_pad_leaks_only_if_two_leaders_use_it(monkeypatch, measure_mask_leak):
@@ -271,7 +286,7 @@ def test_top_bit_leaks_without_the_pad_of_its_product(monkeypatch, measure_mask_
 
     add_pads = Follower._add_pads
     monkeypatch.setattr(Follower, "_add_pads", omit_pads)
-    assert measure_mask_leak(BINARY_FIELD, setup) > 0
+    assert measure_mask_leak(BINARY_FIELD, setup, attempts=["tournament"]) > 0
 
 
 @pytest.mark.parametrize("first_run_length", [RIPPLE, 1], ids=["ripple", "shallow"])
