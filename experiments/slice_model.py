@@ -185,7 +185,7 @@ class Model:
             [each.reply.byte_count - count_saved_bytes(program, each.reply) for each in program.exchanges]
         )
         dealt = np.array([sum(part.byte_count for part in each.dealings) for each in program.exchanges])
-        dealt -= [count_saved_bytes(program, each.dealings[0]) for each in program.exchanges]
+        dealt -= [count_saved_bytes(program, *each.dealings) for each in program.exchanges]
         costs = np.array(
             [90e-6 + 1.9e-9 * dealt, 0.5e-9 * dealt, 55e-6 + 0.7e-9 * replies, 3e-3 + 125e-9 * (replies + dealt)]
         )

@@ -226,6 +226,11 @@ BUGS = {
         skip_self_check("a retained value"),
         Injections("leader-mask assign", "leader", "_combine_sign", "retained"),
     ),
+    "bits that a leader retains": Bug(
+        LeaderMemory._verify_arrays,
+        skip_self_check("a retained value"),
+        Injections("leader prepare", "leader", "_combine_word", "embedded_bits"),
+    ),
     "corrections that a leader has computed": Bug(
         LeaderMemory._translate,
         skip_self_check("a value to retain"),

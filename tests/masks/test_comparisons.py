@@ -175,7 +175,7 @@ def test_centered_error_leaves_one_for_a_reduction_modulo_p(uses_rotation_code, 
 
 def test_main_job_meets_its_targets_for_traffic_and_disk():
     costs = count_costs(MAIN_GROUP, period_count=3, form="leader")
-    assert costs["pass B/row"] <= 11_300 and costs["prepare B/row"] <= 38_000 and costs["disk GB"] <= 100
+    assert costs["pass B/row"] <= 10_700 and costs["prepare B/row"] <= 36_500 and costs["disk GB"] <= 100
 
 
 def test_zero_square_abandons_the_preparation():

@@ -307,6 +307,21 @@ def test_gates_leak_without_their_pads(monkeypatch, measure_mask_leak):
     assert measure_mask_leak(BINARY_FIELD, is_exact=False) > 0
 
 
+@pytest.mark.parametrize("step", [4, 5], ids=["middle_bit", "top_bit"])
+def test_bit_of_the_opened_word_leaks_without_its_pad(monkeypatch, measure_mask_leak, step):
+    """Steps 0 and 1 are in F_p, and step 3 multiplies only the guard bits, which are equal in all variants."""
+
+    def omit_pads(follower, exchange, shares):
+        if follower.step == step:
+            assert (exchange.stage, exchange.reply.field) == ("corrections", BINARY_FIELD)
+            return BINARY_FIELD.multiply(shares, int(EMBED[15]))
+        return add_pads(follower, exchange, shares)
+
+    add_pads = Follower._add_pads
+    monkeypatch.setattr(Follower, "_add_pads", omit_pads)
+    assert measure_mask_leak(BINARY_FIELD, attempts=["preparation"]) > 0
+
+
 def test_sign_leaks_without_its_flip(monkeypatch, measure_mask_leak):
     def compare_without_flip(masks, *arguments, **options):
         word = concatenate([masks.pads.word[:-1], masks.pads.word[-1:] * 0])

@@ -3,13 +3,18 @@
 import numpy as np
 import pytest
 
-from coded_kmeans.fields.prime import PRIME
+from coded_kmeans.fields.field import DIGEST_BYTES
+from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
 from coded_kmeans.mpc.runtime.session import ProtocolError
 from coded_kmeans.mpc.slices import wire_format
+from coded_kmeans.mpc.slices.primitives import reshare_in_parts
+from coded_kmeans.mpc.slices.program import SliceProgram
+from coded_kmeans.mpc.slices.runner import run_slices
 from coded_kmeans.mpc.slices.wire_format import pack_words, unpack_words
 from tests.masks.support import prepare_objects
 from tests.masks.test_comparisons import GROUP, PAUSES, SMALL_GROUP, check_tournament, create_format
-from tests.support.protocol import Network
+from tests.support.protocol import Network, bind_function
+from tests.support.sharing import open_shares, share_secrets
 
 
 @pytest.mark.parametrize("word_count", [22, 23, 43, 44, 1000])
@@ -29,6 +34,23 @@ def test_packed_frames_are_shorter_and_give_exact_indexes(monkeypatch):
         check_tournament(network := Network(GROUP), mask_format, objects, 3)
         byte_counts.append(sum(len(each.payload) for each in network.messages if each.stage == "minima"))
     assert byte_counts[0] / byte_counts[1] == pytest.approx(0.96, abs=0.005)
+
+
+def test_all_parts_of_a_dealing_are_packed():
+    slots = np.random.default_rng(0).integers(PRIME, size=(GROUP.slot_count, 220), dtype=np.uint64)
+    parts = [range(slot, slot + 1) for slot in range(GROUP.slot_count)]
+
+    def reshare_parts(values):
+        program = SliceProgram(values.program, 1, schedule="single epoch")
+        return run_slices(program, reshare_in_parts(program.load_whole(values), parts))
+
+    shares = share_secrets(PRIME_FIELD, GROUP, GROUP.degree, slots, np.random.default_rng(0))
+    outputs = (network := Network(GROUP)).run(bind_function(reshare_parts, shares))
+    frame_bytes = max(len(each.payload) for each in network.messages if each.frame_header)
+    assert len(parts) > 1 and frame_bytes == len(parts) * (210 * 8 + DIGEST_BYTES)
+    for slot in range(GROUP.slot_count):
+        part_shares = {position: each[str(slot)] for position, each in outputs.items()}
+        np.testing.assert_array_equal(open_shares(PRIME_FIELD, GROUP, part_shares)[slot, 0], slots[slot])
 
 
 @pytest.mark.parametrize("stage", ["open to binary", "minima"])

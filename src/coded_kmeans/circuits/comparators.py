@@ -32,13 +32,6 @@ def build_sign_circuit(word_bits: int, first_run_length: int) -> Circuit:
     return compile_circuit(builder, [sign])
 
 
-@functools.lru_cache(8)
-def build_difference_circuit(word_bits: int) -> Circuit:
-    """Return the first word less the second, modulo `2**word_bits`."""
-    builder = CircuitBuilder(2 * word_bits)
-    return compile_circuit(builder, subtract_serially(builder, *builder.split_inputs(word_bits))[0])
-
-
 @functools.cache
 def _measure_sign_circuit(word_bits: int, first_run_length: int) -> tuple[int, int]:
     """Return its product gates and its depth."""

@@ -30,7 +30,7 @@ from coded_kmeans.api.tasks import (
     UpdateTask,
     ValidateTask,
 )
-from coded_kmeans.circuits.comparators import build_difference_circuit, build_index_circuit, build_sign_circuit
+from coded_kmeans.circuits.comparators import build_index_circuit, build_sign_circuit
 from coded_kmeans.circuits.library import (
     build_conversion_circuit,
     build_division_circuit,
@@ -255,7 +255,6 @@ def clear_caches() -> None:
         build_masked_argmin_circuit,
         build_sign_circuit,
         build_index_circuit,
-        build_difference_circuit,
         build_division_circuit,
         build_one_or_two_circuit,
         build_first_nonzero_circuit,

@@ -24,7 +24,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from coded_kmeans.circuits.comparators import build_difference_circuit, build_index_circuit, list_pair_counts
+from coded_kmeans.circuits.comparators import build_index_circuit, list_pair_counts
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.coding.rmfe import ONES, extract_lanes
 from coded_kmeans.fields.binary import BINARY_FIELD
@@ -42,11 +42,13 @@ from coded_kmeans.mpc.masks.comparisons import (
 )
 from coded_kmeans.mpc.masks.format import WORD_BYTES, MaskFormat
 from coded_kmeans.mpc.masks.leader_pads import LeaderPads
-from coded_kmeans.mpc.masks.packing import PAIR_FACTOR, PAIR_TABLES
-from coded_kmeans.mpc.runtime.program import Sharing, concatenate, pad_rows
+from coded_kmeans.mpc.primitives.reshare import keep_slots
+from coded_kmeans.mpc.runtime.program import Sharing, concatenate
 from coded_kmeans.mpc.slices.primitives import (
+    RetainedValues,
     evaluate_circuit,
     get_slice_program,
+    join_retained_values,
     load_retained_values,
     open_and_retain,
     plan_retention,
@@ -79,19 +81,35 @@ def _decode_corrections(corrections: Array, slot_count: int) -> tuple[Array, Arr
     return inverse_roots, offsets << _count_dropped_bits(data.shape[-1] - WORD_BYTES)
 
 
-def _combine_word(word_bits: int, offset_bytes: int, paired_bits: Array, retained: Array) -> Array:
-    """Return the corrections. `retained` has the inverse roots and the opened differences in F_p."""
-    inverse_roots, differences = retained
-    pairs = paired_bits.reshape(len(paired_bits), -1, -(-word_bits // 2))
-    words = np.zeros((*pairs.shape[:2], LANE_COUNT), np.uint64)
-    for parity, table in enumerate(PAIR_TABLES):
-        bits = extract_lanes(BINARY_FIELD.apply_linear_map(table, pairs))
-        for index in range(parity, word_bits, 2):
-            words |= bits[:, :, index // 2].astype(np.uint64) << index
-    unit = 1 << PRIME_BITS - word_bits
-    scaled_words = words.reshape(differences.shape) * np.uint64(unit)
-    offsets = PRIME_FIELD.subtract(PRIME_FIELD.add(differences, unit // 2), scaled_words)
-    return _encode_corrections(inverse_roots, offsets, offset_bytes)
+def _combine_word(word_bits: int, offset_bytes: int, top_bit: Array, *retained: Array) -> Array:
+    """Return the corrections. `retained` has the lower bits[slot, unit] of the opened word, and an array for each hop
+    in F_p: the inverse roots and the opened differences.
+    """
+    bits, unit, start, corrections = [*retained[: word_bits - 1], top_bit], 1 << PRIME_BITS - word_bits, 0, []
+    for inverse_roots, differences in retained[word_bits - 1 :]:
+        words = np.zeros(differences.shape, np.uint64)
+        units = slice(start, start := start + words.shape[1] // LANE_COUNT)
+        for index, embedded_bits in enumerate(bits):
+            words |= extract_lanes(embedded_bits[:, units]).reshape(words.shape).astype(np.uint64) << index
+        offsets = PRIME_FIELD.subtract(PRIME_FIELD.add(differences, unit // 2), words * np.uint64(unit))
+        corrections.append(_encode_corrections(inverse_roots, offsets, offset_bytes))
+    return np.concatenate(corrections)
+
+
+def _open_lower_bits(minuend: Sharing, subtrahend: Sharing) -> tuple[Sharing, list[RetainedValues]]:
+    """Return the top bit[unit, 1] of the difference of two words[bit, unit], and the others, which the leader retains.
+
+    An opened bit determines the borrow into it. So each step of the ripple opens its bit instead of resharing a borrow.
+    """
+    direction = Direction(minuend.degree, BINARY_FIELD, 1, 1, None, keep_slots)
+    hop, all_retained = RetainedValues([slice(0, minuend.shape[1])]), []
+    sums = minuend + subtrahend
+    equalities, linear_terms, bit = (sums[:-1] + ONES) * INVERSE_OF_ONES, sums[1:] + subtrahend[:-1], sums[:1]
+    for index in range(len(equalities)):
+        dealt, retained = open_and_retain(bit.reshape(-1, 1), hop, keep_slots, direction)
+        bit = linear_terms[index] + equalities[index] * (dealt + subtrahend[index])
+        all_retained.append(retained)
+    return bit.reshape(-1, 1), all_retained
 
 
 def compute_corrections(program: SliceProgram, mask_format: MaskFormat, pads: LeaderPads) -> None:
@@ -111,12 +129,9 @@ def compute_corrections(program: SliceProgram, mask_format: MaskFormat, pads: Le
     _, retained = open_and_retain(
         masked.reshape(-1, LANE_COUNT), retained, lambda slots, roots: np.stack([roots, slots]), has_pads=False
     )
-    bits = evaluate_circuit(build_difference_circuit(word_bits), value_word, word)
-    pairs = pad_rows(bits.reshape(-1), 2 * unit_count).reshape(-1, 2, unit_count)
-    # At degree D, the slots and T shares determine a polynomial, so it needs no pad.
-    paired_bits = (pairs[:, 0] + pairs[:, 1] * PAIR_FACTOR).swap_axes(0, 1)
+    top_bit, lower_bits = _open_lower_bits(value_word, word)
     combine = functools.partial(_combine_word, word_bits, mask_format.count_offset_bytes(group))
-    open_and_retain(paired_bits, retained, combine, has_pads=False)
+    open_and_retain(top_bit, join_retained_values([*lower_bits, retained]), combine)
 
 
 def _combine_difference(masked: Array, corrections: Array) -> Array:

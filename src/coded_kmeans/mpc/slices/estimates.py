@@ -41,7 +41,7 @@ def list_hops(program: SliceProgram) -> list[Hop]:
     checksum_bytes = CHECKSUM_BYTES * program.batch.verifies_products
     for exchange in program.exchanges:
         dealt_bytes = sum(part.byte_count + DIGEST_BYTES for part in exchange.dealings)
-        dealt_bytes -= count_saved_bytes(program, exchange.dealings[0])
+        dealt_bytes -= count_saved_bytes(program, *exchange.dealings)
         reply_bytes = exchange.reply.byte_count - count_saved_bytes(program, exchange.reply)
         hops += [
             Hop(run_count * (group.size - 1), reply_bytes + checksum_bytes),

@@ -127,10 +127,16 @@ def reshare_slot_sum(values: Sharing) -> Sharing:
 
 
 class RetainedValues(NamedTuple):
-    """What a leader retains of some units: the units of each hop, and the key of their array, if there is one."""
+    """What a leader retains of some units: the units of each hop, and the keys of each hop's arrays, if it has any."""
 
     ranges: list[slice]
-    keys: Sequence[int] = ()
+    keys: Sequence[Sequence[int]] = ()
+
+
+def join_retained_values(parts: Sequence[RetainedValues]) -> RetainedValues:
+    """Return one hop of all units, which recalls every array of `parts` in order."""
+    keys = [key for part in parts for hop_keys in part.keys for key in hop_keys]
+    return RetainedValues([slice(0, parts[0].ranges[-1].stop)], [keys])
 
 
 def _create_opening_map(masked: Sharing) -> SlotMap:
@@ -205,7 +211,7 @@ def load_retained_values(
     keys = list(itertools.islice(program.retention_keys, len(hops.ranges)))
     for key, units in zip(keys, hops.ranges, strict=True):
         program.retained_loads[key] = values, slice(first_unit + units.start, first_unit + units.stop)
-    return hops._replace(keys=keys)
+    return hops._replace(keys=[[key] for key in keys])
 
 
 def open_and_retain(
@@ -216,19 +222,23 @@ def open_and_retain(
     has_pads: bool = True,
     retains: bool = True,
 ) -> tuple[Sharing, RetainedValues]:
-    """As `open_slots`, but the leader translates, and `retains`, `combine` of the slots and of any `recalled` array.
+    """As `open_slots`, but the leader translates, and `retains`, `combine` of the slots and of the `recalled` arrays.
 
     Without pads, `combine` gets the slots as they are, and the polynomials must reveal no more than those (leak).
     """
     program, map_slots = get_slice_program(masked), _create_opening_map(masked).function if has_pads else keep_slots
     keys = list(itertools.islice(program.retention_keys, len(recalled.ranges) * retains))
+
+    def combine_slots(slots: Array, *arrays: Array) -> Array:
+        return combine(map_slots(slots), *arrays)
+
     hops: dict[tuple[int, int], Retention | None] = {
-        (units.start, units.stop): Retention(lambda slots, *arrays: combine(map_slots(slots), *arrays), recall_key, key)
-        for units, recall_key, key in itertools.zip_longest(recalled.ranges, recalled.keys, keys)
+        (units.start, units.stop): Retention(combine_slots, recall_keys or (), key)
+        for units, recall_keys, key in itertools.zip_longest(recalled.ranges, recalled.keys, keys)
     }
     zeros_shape = program.group.slot_count, DIGEST_BYTES
     translate = direction.translate if direction else lambda _: np.zeros(zeros_shape, np.uint8)
-    return _add_opening(masked, direction, translate, hops, has_pads), recalled._replace(keys=keys)
+    return _add_opening(masked, direction, translate, hops, has_pads), recalled._replace(keys=[[key] for key in keys])
 
 
 def evaluate_circuit(circuit: Circuit, *inputs: Sharing) -> Sharing:

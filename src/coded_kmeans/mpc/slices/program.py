@@ -41,8 +41,8 @@ class Retention(NamedTuple):
     """How an opening uses the values that only the leader holds. Each is recalled at most once."""
 
     combine: Callable[..., Array]
-    """Takes the slots and any recalled array, and returns the argument of `translate`."""
-    recall_key: int | None
+    """Takes the slots and the recalled arrays, and returns the argument of `translate`."""
+    recall_keys: Sequence[int]
     key: int | None
     """If set, the leader retains the combined array under this key."""
 

@@ -44,7 +44,7 @@ class LeaderMemory:
         """Return `exchange` with a `translate` that takes its slots. Call it once per exchange, in order."""
         if (retention := exchange.retention) is None:
             return exchange
-        recalled = [] if retention.recall_key is None else [self.entries.pop(retention.recall_key)]
+        recalled = [self.entries.pop(key) for key in retention.recall_keys]
         return replace(exchange, translate=functools.partial(self._translate, exchange.translate, retention, recalled))
 
     def _translate(

@@ -90,7 +90,7 @@ class _Runner:
         self._program, self._session, self._step, self._size = program, session, step, session.group.size
         self._inputs = inputs
         self._saved_reply_bytes = [count_saved_bytes(program, each.reply) for each in program.exchanges]
-        self._saved_dealing_bytes = [count_saved_bytes(program, each.dealings[0]) for each in program.exchanges]
+        self._saved_dealing_bytes = [count_saved_bytes(program, *each.dealings) for each in program.exchanges]
         self._shares: dict[Sharing, Array] | None = None
         self._finished_memory: LeaderMemory | None = None
         self._epochs: dict[int, Epoch] = {}

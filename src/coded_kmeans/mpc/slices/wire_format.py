@@ -17,11 +17,12 @@ MINIMUM_ELEMENT_COUNT = 256
 """A shorter frame would save less than its headers."""
 
 
-def count_saved_bytes(program: SliceProgram, part: Part) -> int:
-    """Return by how much `pack_words` shortens a frame that starts with the shares of `part`."""
-    if program.schedule == "any leader" or part.field is not PRIME_FIELD or part.element_count < MINIMUM_ELEMENT_COUNT:
+def count_saved_bytes(program: SliceProgram, *parts: Part) -> int:
+    """Return by how much `pack_words` shortens a frame with the shares of `parts`, which have one field."""
+    element_count = sum(part.element_count for part in parts)
+    if program.schedule == "any leader" or parts[0].field is not PRIME_FIELD or element_count < MINIMUM_ELEMENT_COUNT:
         return 0
-    return _WORD_BYTES * (part.element_count // (len(_SHIFTS) + 1))
+    return _WORD_BYTES * (element_count // (len(_SHIFTS) + 1))
 
 
 def pack_words(payload: Payload, saved_bytes: int) -> Payload:
