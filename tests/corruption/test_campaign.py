@@ -37,7 +37,7 @@ EXPECTED_ROLES = {
     "triple-product assign": FOLLOWER_ROLES | {"message", "leader"},
     "stored-mask assign": {"message", "local", "opener"},
     "leader-mask assign": FOLLOWER_ROLES | {"message", "local", "opener", "leader", "gates"},
-    "leader prepare": FOLLOWER_ROLES | {"message", "local", "opener", "leader", "gates"},
+    "leader prepare": FOLLOWER_ROLES | {"message", "local", "opener", "leader"},
     "compact-mask assign": {"message", "local", "source", "king", "receiver", "anchor"},
     "transfer": RESHARE_ROLES - {"opener", "writer"} | RECEIVING_ROLES,
 }
