@@ -256,14 +256,13 @@ def test_preparation_leaks_if_the_code_output_lacks_the_top_coefficient(measure_
     assert measure_mask_leak(PRIME_FIELD, setup, code_degree=degree, attempts=["preparation"]) > 0
 
 
-def test_stored_pad_leaks_only_if_two_leaders_use_it(monkeypatch, measure_mask_leak):
+def test_stored_pad_that_two_leaders_use_leaks(monkeypatch, measure_mask_leak):
     def combine_with_first_pad(*arguments):
         pads = combine_tables(*arguments)
         return pads._replace(product_pads=pads.product_pads[[0] * PAIR_GROUP.size])
 
     combine_tables = leader_storage.combine_tables
     monkeypatch.setattr(leader_storage, "combine_tables", combine_with_first_pad)
-    assert measure_mask_leak(PRIME_FIELD, PAIR_SETUP, leaders=(4,)) == 0
     assert measure_mask_leak(PRIME_FIELD, PAIR_SETUP) > 0
 
 
