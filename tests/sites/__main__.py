@@ -68,7 +68,7 @@ def parse_arguments():
     parser.add_argument("--capped-setup", action="store_true", help="also limit the upload and the preparation")
     parser.add_argument("--pause-seconds", type=float, default=5, help="the interval at which other workers pause")
     parser.add_argument("--stored-masks", action="store_true")
-    parser.add_argument("--slice-factor", type=int, default=1, help="multiplies a batch's slices, up to a full epoch")
+    parser.add_argument("--slice-factor", type=int, default=1, help="divides the least size of a slice")
     parser.add_argument("--rows", type=int, default=40_000)
     parser.add_argument("--features", type=int, default=32)
     parser.add_argument("--clusters", type=int, default=64)

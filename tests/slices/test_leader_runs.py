@@ -37,6 +37,16 @@ def test_pauses_leave_the_spare_leaders_to_a_lost_site():
     batch.run_until_selection(93, paused=lost)
 
 
+def test_missed_heartbeats_of_an_overloaded_start_consume_no_spare_leader():
+    """All runs wait for their followers' pads, and a third of the leaders miss a heartbeat."""
+    batch = SingleEpochBatch(GROUP, SLICE_COUNT, step_count=500)
+    tick_batch(batch, 0, 0.5)
+    batch.blocked_runs.update(batch.steps)
+    tick_batch(batch, 0.5, 3)
+    batch.load.timely = build_mask(range(6, GROUP.size))
+    assert len(batch.steps) == SLICE_COUNT and batch.agreement.decide(3, build_mask(range(GROUP.size))) is None
+
+
 def test_busy_group_takes_over_from_a_leader_that_stays_silent():
     batch = SingleEpochBatch(GROUP, SLICE_COUNT, step_count=500)
     tick_batch(batch, 0, 2)

@@ -6,8 +6,13 @@ import sys
 from pathlib import Path
 
 from coded_kmeans.mpc.masks import slicing
+from coded_kmeans.planning import masks
 
-slicing.UNITS_PER_FRAME_PRICE //= int(os.environ["SITES_SLICE_FACTOR"]) ** 2
+slice_factor = int(os.environ["SITES_SLICE_FACTOR"])
+slicing.UNITS_PER_FRAME_PRICE //= slice_factor**2
+if hasattr(masks, "MINIMUM_LEADER_BATCH_UNITS"):  # `--program` may be a release without leader masks.
+    masks.MINIMUM_LEADER_SLICE_UNITS //= slice_factor
+    masks.MINIMUM_LEADER_BATCH_UNITS //= slice_factor
 if (directory := os.environ.get("SITES_TRACE_DIRECTORY")) and any(
     "coded_kmeans.worker" in each for each in sys.orig_argv
 ):

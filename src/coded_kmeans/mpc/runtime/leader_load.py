@@ -39,7 +39,7 @@ class LeaderPool:
         self._slow_times: dict[int, float] = {}
         self._speeds: dict[int, float] = {}
         self._sites: Sequence[LeaderSite] = ()
-        self.peak_leader_count = 0
+        self._peak_leader_count = 0
         """The most workers that have had runs at once, since none had."""
 
     def set_sites(self, sites: Sequence[LeaderSite]) -> None:
@@ -76,12 +76,17 @@ class LeaderPool:
         return loads
 
     def record_leader_count(self, leader_count: int) -> None:
-        self.peak_leader_count = max(self.peak_leader_count, leader_count) if leader_count else 0
+        self._peak_leader_count = max(self._peak_leader_count, leader_count) if leader_count else 0
 
-    def is_idle(self, leaders: int, busy_limit: float) -> bool:
-        """Return whether fewer than `busy_limit` of `leaders` have a run, and no slice waits for a leader."""
-        busy_count = sum(min(weight, 1) for each, weight in self.add_run_weights().items() if leaders >> each & 1)
-        return busy_count < busy_limit and not any(load.awaited_leaders for load in self.loads)
+    def is_idle(self, leaders: int, fault_count: int) -> bool:
+        """Return whether no slice waits, and under half of the peak or at most `fault_count` of `leaders` have runs.
+
+        Few runs can saturate the followers or the uplinks, so the reference is not the group's size. Blocked runs and
+        those of silent leaders count, because overload causes both.
+        """
+        busy_count = sum(leaders >> each & 1 for each in self.add_run_weights())
+        has_few_leaders = busy_count < self._peak_leader_count / 2 or busy_count <= fault_count
+        return has_few_leaders and not any(load.awaited_leaders for load in self.loads)
 
     def get_timeout_factor(self) -> float:
         """Return the factor for the timeouts of runs. On saturated links a healthy step can take many seconds."""

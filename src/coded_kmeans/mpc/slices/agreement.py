@@ -248,9 +248,7 @@ class SliceAgreement:
         return tuple(cancelled)
 
     def _is_idle(self) -> bool:
-        """Few runs can saturate the followers or the uplinks, so the reference is their peak, not the group's size."""
-        busy_limit = max(self._load.pool.peak_leader_count / 2, self._group.fault_threshold + 1)
-        return self._load.pool.is_idle(self._load.timely, min(busy_limit, self._group.size / 2))
+        return self._load.pool.is_idle(self._load.live, self._group.fault_threshold)
 
     def _cancel_redundant_runs(self, now: float) -> tuple[int, ...]:
         """In a busy group, cancel and return the second run of each slice or its first, once the other is ahead.
