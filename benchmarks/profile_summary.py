@@ -25,7 +25,10 @@ def count_samples(path):
     command = ["perf", "report", "-i", path, "--stdio", "--no-children", "-g", "none", "-F", "sample,dso,sym"]
     output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
     rows = re.findall(r"^ *(\d+) +(\S+) +\[.\] (\S+)", output, re.MULTILINE)
-    return Counter({f"{file_name} {symbol}": int(count) for count, file_name, symbol in rows})
+    samples = Counter()
+    for count, file_name, symbol in rows:  # Static functions of one object file may have the same name.
+        samples[f"{file_name} {symbol}"] += int(count)
+    return samples
 
 
 def main():
