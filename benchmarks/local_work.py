@@ -65,8 +65,8 @@ class EchoChannel:
         self._pivot_counts: Counter[int] = Counter()
         """By owner."""
         self._agreed_epochs: set[int] = set()
-        self._replies: dict[tuple[int, int], dict[int, Payload]] = {}
-        """By epoch and step, and then by leader."""
+        self._replies: dict[tuple[int, int], tuple[dict[int, Payload], list[int]]] = {}
+        """By epoch and step: the worker's replies by leader, and the followers that have yet to reply to it."""
         self._stage, self._start_time = "prepare", time.thread_time()
         self.stage_seconds: Counter[str] = Counter()
         self.kernel_seconds: Counter[tuple[str, str]] = Counter()
@@ -99,7 +99,7 @@ class EchoChannel:
         ]
 
     def _echo_frames(self, prefix: bytes, run_id: int, step: int, flags: int, sent: dict[int, Payload]) -> list[Answer]:
-        """The worker's own run advances once the worker has replied to all leaders, so it skips no reply."""
+        """Each reply of the worker causes one to it. Its own run gets a quorum after the last, so it skips no reply."""
         size = self.group.size
         runs = self._epoch_runs[epoch := run_id // size]
         if flags != REPLY:
@@ -108,12 +108,17 @@ class EchoChannel:
                 for each in runs
                 if POSITION in sent
             ]
-        (replies := self._replies.setdefault((epoch, step), {})).update(sent)
-        if len(replies) < len(runs):
-            return []
-        del self._replies[epoch, step]
+        if (epoch, step) not in self._replies:
+            self._replies[epoch, step] = {}, random.sample(range(size), size)
+        replies, senders = self._replies[epoch, step]
+        replies |= sent
+        if len(replies) == len(runs):
+            del self._replies[epoch, step]
+            count = len(senders)
+        else:
+            count = int(POSITION in replies and len(senders) > size - self.group.quorum + 1)
         tag = prefix + HEADER.pack(epoch * size + POSITION, step, REPLY)
-        return [(sender, tag, self.copy_payload(replies[POSITION])) for sender in random.sample(range(size), size)]
+        return [(senders.pop(), tag, self.copy_payload(replies[POSITION])) for _ in range(count)]
 
     def _deliver_answers(self, answers: list[Answer]) -> None:
         for answer in answers:

@@ -9,7 +9,7 @@ import asyncio
 import itertools
 import operator
 
-from local_work import EchoChannel
+from local_work import POSITION, EchoChannel
 
 from coded_kmeans.cluster.addresses import allocate_addresses
 from coded_kmeans.net.interface import Identity
@@ -47,7 +47,10 @@ class LoopbackAttempt(WorkerAttempt):
         self._echo.session, self._echo.copy_payload = self.session, lambda payload: payload
 
     def send(self, tag, messages, stage):
-        if answers := self._echo.create_answers(tag, dict(messages), stage):
+        answers = self._echo.create_answers(tag, dict(messages), stage)
+        if len(answers) == 1 and answers[0][0] != POSITION:  # A follower sends its reply within its step.
+            self._send_answers(answers, stage)
+        elif answers:
             self._loop.call_soon(self._send_answers, answers, stage)
 
     def _send_answers(self, answers, stage):
