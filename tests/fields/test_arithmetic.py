@@ -9,7 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra import numpy as array_strategies
 
-from coded_kmeans.fields.binary import BINARY_FIELD, CHECKSUM_GATE, MULTIPLY_GATE, XOR_GATE
+from coded_kmeans.fields.binary import BINARY_FIELD, CHECKSUM_GATE, MULTIPLY_GATE, XOR_GATE, update_checksums
 from coded_kmeans.fields.prime import PRIME, PRIME_FIELD, pack_lanes
 
 pytestmark = pytest.mark.usefixtures("instruction_set")
@@ -269,6 +269,24 @@ def test_checksum_gate(width):
     expected = np.pad(wires[1], (0, -width % 8)).view("<u8").sum(dtype=np.uint64)
     gates = np.array([(CHECKSUM_GATE, 0, 1, 0), (XOR_GATE, 1, 1, 1), (CHECKSUM_GATE, 0, 1, 0)], np.int32)
     assert BINARY_FIELD.run_gates(wires, gates).tolist() == [expected, 0, 0]
+
+
+@pytest.mark.parametrize("error", [0, 1, 2**63])
+@pytest.mark.parametrize("wrong_row", [0, 2])
+def test_update_checksums_compares_before_it_assigns(error, wrong_row):
+    stored, computed = np.array([5, 6, 7], np.uint64), np.array([7, 8, 5, 9], np.uint64)
+    stored[wrong_row] ^= np.uint64(error)
+    indexes = np.array([(0, 2), (2, 0), (2, 0), (1, 3)])
+    assert update_checksums(stored, computed, *indexes) == (not error)
+    assert stored.tolist() == [9, 6, 8]
+
+
+@pytest.mark.parametrize("wrong_indexes", [[3], [-1], [2**61], [0, 0], []])
+@pytest.mark.parametrize("argument_index", range(4))
+def test_update_checksums_rejects_invalid_indexes(wrong_indexes, argument_index):
+    indexes = [np.array(wrong_indexes if index == argument_index else [0], np.int64) for index in range(4)]
+    with pytest.raises(ValueError, match="gate"):
+        update_checksums(*np.zeros((2, 3), np.uint64), *indexes)
 
 
 @property_settings

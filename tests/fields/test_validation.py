@@ -83,7 +83,7 @@ def multiply_with_gap(output_bytes, gap, row_size=16):
         ("row 1 has 128 bytes", lambda: combine_lines(outputs=(bytearray(256), bytearray(128)))),
         ("must be writable", lambda: combine_lines(outputs=(bytearray(256), bytes(256)))),
         ("match 1 rows", lambda: combine_lines(table_bytes=767)),
-        ("divide the output", lambda: PRIME_FIELD.add_in_place(np.ones(2, np.uint64), bytes(24))),
+        ("fit the values", lambda: PRIME_FIELD.add_in_place(np.ones(2, np.uint64), bytes(24))),
         ("whole elements", lambda: PRIME_FIELD.add_in_place(np.ones(2, np.uint64), bytes(12))),
         ("output of 32 bytes", lambda: multiply_with_gap(32, 8)),
         ("output of 40 bytes", lambda: multiply_with_gap(40, 8)),

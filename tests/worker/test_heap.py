@@ -95,6 +95,32 @@ def test_pause_of_the_process_does_not_count_as_idle_time(monkeypatch):
     assert len(polls) > 50
 
 
+@pytest.mark.parametrize(
+    ("other_percents", "expected_percents"),
+    [([92, 93, 94, 97, 97], [92, 97]), ([95, 70, 84, 86, 86], [95, 86]), ([120, 121, 121, 123, 123], [120, 123])],
+    ids=["near the budget", "other processes release later", "above the budget"],
+)
+def test_release_precedes_the_budget_and_needs_growth(monkeypatch, other_percents, expected_percents):
+    """The budget is 100 bytes. Each poll finds the next of `other_percents`, and no release frees memory."""
+    remaining_percents, current_percent, release_percents = iter([0, *other_percents]), 0, []
+
+    async def sleep(_):
+        nonlocal current_percent
+        if (current_percent := next(remaining_percents, None)) is None:
+            raise InterruptedError
+
+    async def release_free_memory():
+        release_percents.append(current_percent)
+
+    monkeypatch.setattr(heap, "retain_heap", lambda: True)
+    monkeypatch.setattr(heap, "read_resident_bytes", int)
+    monkeypatch.setattr(heap, "release_free_memory", release_free_memory)
+    monkeypatch.setattr(heap.asyncio, "sleep", sleep)
+    with pytest.raises(InterruptedError):
+        asyncio.run(heap.manage_heap(int, 100, lambda: current_percent))
+    assert release_percents == expected_percents
+
+
 def test_heap_is_managed_without_a_free_file_descriptor():
     script = """
 import asyncio, resource

@@ -48,7 +48,7 @@ class Layer:
 
     def compute_checksum(self) -> int:
         """Cover the gates, which select the factors. An error in the other arrays fails the check of a wire."""
-        return xxhash.xxh3_64_intdigest(self.gates.data)
+        return xxhash.xxh3_64_intdigest(self.gates)  # type: ignore[arg-type]
 
     @functools.cached_property
     def without_products(self) -> "Layer":

@@ -33,6 +33,7 @@ def select_instruction_set(name: str, /) -> str:
 def apply_elementwise(field: int, operation: int, output: _Buffer, left: _Buffer, right: _Buffer, /) -> None:
     """Apply `operation`, repeating each operand cyclically to the size of `output`."""
 
+def add_in_place(field: int, values: _Buffer, addend: _Buffer, /) -> None: ...
 def reduce_axis(field: int, operation: int, output: _Buffer, values: _Buffer, row_count: int, row_size: int, /) -> None:
     """Combine every `row_count` consecutive rows of `row_size` bytes into one row."""
 
@@ -88,6 +89,20 @@ def run_gates(
     reshared: _Buffer = ...,
     /,
 ) -> None: ...
+def update_checksums(
+    stored: _Buffer,
+    computed: _Buffer,
+    verified_rows: _Buffer,
+    verifying_gates: _Buffer,
+    saved_rows: _Buffer,
+    saving_gates: _Buffer,
+    /,
+) -> bool:
+    """Return whether `stored[verified_rows]` equals `computed[verifying_gates]`. All elements have 64 bits.
+
+    After the comparison, assign `computed[saving_gates]` to `stored[saved_rows]`.
+    """
+
 def add_rotations(output: _Buffer, inputs: _Rows, sums: _Buffer, output_rows: _Buffer, row_count: int, /) -> None: ...
 def pack_lanes(
     output: _Buffer, values: _Buffer, block_count: int, width: int, first_bit: int, bit_count: int, /

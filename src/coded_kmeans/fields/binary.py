@@ -17,6 +17,7 @@ ACCUMULATE_GATE = _kernels.ACCUMULATE_GATE
 ROTATION_PERIOD = _kernels.ROTATION_PERIOD
 FIRST_PRODUCT_ROW, FIRST_RESHARED_ROW = _kernels.MATRIX_STRIDE, 2 * _kernels.MATRIX_STRIDE
 NO_ROWS = np.empty(0, np.uint8)
+update_checksums = _kernels.update_checksums
 
 
 class BinaryField(Field):

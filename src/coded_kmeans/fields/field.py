@@ -96,8 +96,7 @@ class Field(ABC):
 
     def add_in_place(self, values: Array, addend: Buffer) -> None:
         """Add `addend` to the first elements of the flat, contiguous `values`."""
-        first = values[: memoryview(addend).nbytes // values.itemsize]  # type: ignore[arg-type]
-        _kernels.apply_elementwise(self._kernel_field, _kernels.ADD, first, first, addend)
+        _kernels.add_in_place(self._kernel_field, values, addend)
 
     def combine_lines(
         self, table: Array, weights: Array, skipped_sets: bytes, set_size: int
@@ -157,7 +156,7 @@ class Field(ABC):
     def _apply_elementwise(self, operation: int, a: Array | int, b: Array | int) -> Array:
         left, right = self._convert_operand(a), self._convert_operand(b)
         shape = left.shape
-        if shape != right.shape:
+        if shape[len(shape) - right.ndim :] != right.shape:  # Otherwise the kernel repeats `right` itself.
             shape = np.broadcast(left, right).shape
             left, right = _expand_to_period(left, shape), _expand_to_period(right, shape)
         output = np.empty(shape, self.dtype)

@@ -173,21 +173,31 @@ class _Dispatcher:
         """Of the first poll since the connections were last drained."""
         self._poller = select.poll()
         self._poller.register(self.engine.fileno(), select.POLLIN)
-        loop.add_reader(self.engine.fileno(), self._deliver_events)
+        self._add_reader()
         _dispatchers[loop] = self
 
-    def _delay_next_poll(self, seconds: float) -> None:
+    def _schedule_poll(self, interval_seconds: float) -> None:
+        """Poll on a timer while there are frames. Adding the reader costs a kernel's walk over all connections."""
         now = self._loop.time()
         wakeup_time = self._wakeup_time = self._wakeup_time or now
-        if self.connections and not self._poller.poll(0):
+        if is_drained := not self._poller.poll(0):
             self._wakeup_time = None
-            if now < wakeup_time + seconds:
-                self._loop.remove_reader(self.engine.fileno())
-                self._loop.call_later(wakeup_time + seconds - now, self._resume_polling)
+        if self._has_reader:
+            self._has_reader = False
+            self._loop.remove_reader(self.engine.fileno())
+        self._loop.call_later(max(wakeup_time + interval_seconds - now, 0) if is_drained else 0, self._poll_connections)
 
-    def _resume_polling(self) -> None:
-        if self.connections:
-            self._loop.add_reader(self.engine.fileno(), self._deliver_events)
+    def _poll_connections(self) -> None:
+        if not self.connections:
+            return
+        if self._poller.poll(0):
+            self._deliver_events()
+        else:
+            self._add_reader()
+
+    def _add_reader(self) -> None:
+        self._has_reader, self._wakeup_time = True, None
+        self._loop.add_reader(self.engine.fileno(), self._deliver_events)
 
     def schedule_flush(self) -> None:
         """One wakeup serves all frames of one loop iteration. In a virtual machine it costs more than a frame."""
@@ -212,7 +222,9 @@ class _Dispatcher:
         except MemoryError:  # Frames are lost, and a connection must not continue after a gap.
             events = [(stream_id, b"no memory for received frames", None) for stream_id in self.connections]
         if (poll_seconds := self.get_poll_seconds()) >= MINIMUM_POLL_SECONDS:
-            self._delay_next_poll(poll_seconds)
+            self._schedule_poll(poll_seconds)
+        elif not self._has_reader:
+            self._add_reader()
         for stream_id, header, payload in events:
             if (connection := self.connections.get(stream_id)) is None:
                 continue
@@ -231,8 +243,10 @@ _dispatchers: weakref.WeakValueDictionary[asyncio.AbstractEventLoop, _Dispatcher
 
 def send_hop(header: bytes, messages: Sequence[tuple[TlsConnection, Buffer]], key: bytes | None, priority: int) -> None:
     """Implements `Network.send_hop` for connections of the running event loop."""
-    dispatcher = _dispatchers.get(asyncio.get_running_loop())
-    frames = [(connection._stream, payload) for connection, payload in messages]
+    dispatcher, frames = None, []
+    for connection, payload in messages:
+        dispatcher = connection._dispatcher or dispatcher
+        frames.append((connection._stream, payload))
     if dispatcher and dispatcher.engine.send_hop(header, frames, key, priority):
         dispatcher.schedule_flush()
 

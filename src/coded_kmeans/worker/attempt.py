@@ -124,6 +124,7 @@ class WorkerAttempt:
         self._queue_end = self._written_bytes = 0
         """`Mesh.sent_bytes` after the latest hop, and `Mesh.poll_written_bytes` at the latest heartbeat."""
         self._stage: tuple[str, float] | None = None
+        self._stage_prefix = f"{plan.task.__struct_config__.tag}/"
         self._first_report_times: dict[int, float] = {}
         self._delayed_reports: dict[int, Report] = {}
         self._masks: dict[str, memoryview] = {}
@@ -209,7 +210,7 @@ class WorkerAttempt:
         self._stage = None
 
     def _get_stage_metrics(self, stage: str) -> StageMetrics:
-        return self._stages[f"{self.plan.task.__struct_config__.tag}/{stage}"]
+        return self._stages[self._stage_prefix + stage]
 
     async def compute(self, kernel: Callable[[], Result], byte_count: int) -> Result:
         self._record_local_progress()

@@ -17,8 +17,8 @@ from collections.abc import Callable
 IDLE_SECONDS = 30.0
 POLL_SECONDS = 0.25
 RELEASE_BUDGET_FRACTION = 0.8
-GROWTH_BUDGET_FRACTION, RELEASE_PERIOD_SECONDS = 0.1, 10.0
-"""The next release needs this growth or this time. Otherwise live data near the budget would cause constant faults."""
+MINIMUM_GROWTH_FRACTION, RELEASE_PERIOD_SECONDS = 0.02, 10.0
+"""The next release needs growth or this time. Otherwise live data near the budget would cause constant faults."""
 _M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
 _BLOCK_SIZES = tuple(2**exponent for exponent in range(26, 14, -1))
 _MAXIMUM_BLOCK_COUNT = 2**14
@@ -87,6 +87,11 @@ async def release_free_memory() -> None:
     await asyncio.to_thread(_release_blocks, blocks)
 
 
+def _compute_release_threshold(budget_bytes: int, lowest_bytes: int) -> float:
+    """Return the resident size that causes a release: halfway from the lowest since the previous one to the budget."""
+    return lowest_bytes + max((budget_bytes - lowest_bytes) / 2, MINIMUM_GROWTH_FRACTION * budget_bytes)
+
+
 async def manage_heap(
     get_sent_bytes: Callable[[], int], budget_bytes: int, get_other_bytes: Callable[[], int] = lambda: 0
 ) -> None:
@@ -98,14 +103,15 @@ async def manage_heap(
     if not retain_heap():
         return
     _open_memory_status(os.getpid())
-    sent_bytes, released_bytes, released_at, idle_seconds = get_sent_bytes(), 0, time.monotonic(), 0.0
+    sent_bytes, lowest_bytes, released_at, idle_seconds = get_sent_bytes(), 0, time.monotonic(), 0.0
     while True:
         await asyncio.sleep(POLL_SECONDS)
         now, resident_bytes = time.monotonic(), read_resident_bytes() + get_other_bytes()
         idle_seconds = 0.0 if sent_bytes != (sent_bytes := get_sent_bytes()) else idle_seconds + POLL_SECONDS
-        has_grown = resident_bytes > released_bytes + GROWTH_BUDGET_FRACTION * budget_bytes
+        lowest_bytes = min(lowest_bytes, resident_bytes)  # The other processes report their releases later.
+        has_grown = resident_bytes > _compute_release_threshold(budget_bytes, lowest_bytes)
         is_near_budget = resident_bytes > RELEASE_BUDGET_FRACTION * budget_bytes
         is_idle = idle_seconds > IDLE_SECONDS
         if is_idle or (is_near_budget and (has_grown or now > released_at + RELEASE_PERIOD_SECONDS)):
             await release_free_memory()
-            released_at, released_bytes, idle_seconds = time.monotonic(), read_resident_bytes() + get_other_bytes(), 0.0
+            released_at, lowest_bytes, idle_seconds = time.monotonic(), read_resident_bytes() + get_other_bytes(), 0.0

@@ -123,6 +123,17 @@ METHOD(apply_elementwise) {
     Py_RETURN_NONE;
 }
 
+METHOD(add_in_place) {
+    unsigned char field;
+    BUFFER(values); BUFFER(addend);
+    if (!PyArg_ParseTuple(arguments, "bw*y*", &field, &values, &addend)) return NULL;
+    REQUIRE(field < FIELD_COUNT, "unknown field %d", field);
+    REQUIRE(addend.len <= values.len && addend.len % element_sizes[field] == 0,
+            "addend of %zd bytes must be whole elements and fit the values of %zd bytes", addend.len, values.len);
+    RUN_KERNEL(addend.len, kernels->elementwise[field][ADD](values.buf, values.buf, addend.buf, addend.len));
+    Py_RETURN_NONE;
+}
+
 METHOD(reduce_axis) {
     unsigned char field, operation;
     Py_ssize_t row_count, row_size;
@@ -311,6 +322,33 @@ METHOD(run_gates) {
     Py_RETURN_NONE;
 }
 
+/* Returns word `indexes[position]` of `words`, or NULL if there is none. */
+static uint8_t *select_word(const Py_buffer *words, const Py_buffer *indexes, Py_ssize_t position) {
+    uint64_t index = load_word((const uint8_t *)indexes->buf + 8 * position);
+    return index < (uint64_t)words->len / 8 ? (uint8_t *)words->buf + 8 * index : NULL;
+}
+
+METHOD(update_checksums) {
+    BUFFER(stored); BUFFER(computed); BUFFER(verified_rows); BUFFER(verifying_gates); BUFFER(saved_rows);
+    BUFFER(saving_gates);
+    if (!PyArg_ParseTuple(arguments, "w*y*y*y*y*y*", &stored, &computed, &verified_rows, &verifying_gates, &saved_rows,
+                          &saving_gates))
+        return NULL;
+    REQUIRE(verified_rows.len == verifying_gates.len && saved_rows.len == saving_gates.len,
+            "each of verified_rows and saved_rows must have one gate");
+    const Py_buffer *rows[] = {&verified_rows, &saved_rows}, *gates[] = {&verifying_gates, &saving_gates};
+    uint64_t differences = 0;
+    for (int is_saving = 0; is_saving < 2; is_saving++)
+        for (Py_ssize_t position = 0; position < rows[is_saving]->len / 8; position++) {
+            uint8_t *destination = select_word(&stored, rows[is_saving], position);
+            const uint8_t *source = select_word(&computed, gates[is_saving], position);
+            REQUIRE(destination && source, "row or gate %zd has no checksum", position);
+            if (is_saving) store_word(destination, load_word(source));
+            else differences |= load_word(destination) ^ load_word(source);
+        }
+    return PyBool_FromLong(!differences);
+}
+
 METHOD(add_rotations) {
     unsigned short row_count;
     BUFFER(output); ROWS(inputs); BUFFER(encoded_sums); BUFFER(encoded_outputs);
@@ -397,7 +435,7 @@ static PyMethodDef methods[] = {
     EXPORT(apply_elementwise), EXPORT(reduce_axis), EXPORT(matmul), EXPORT(multiply_transposed), EXPORT(invert_words),
     EXPORT(transpose_bits), EXPORT(apply_linear_map), EXPORT(run_gates), EXPORT(add_rotations), EXPORT(pack_lanes),
     EXPORT(combine_lines), EXPORT(compute_digests), EXPORT(reduce_random_words), EXPORT(find_line_offset),
-    EXPORT(list_instruction_sets), EXPORT(select_instruction_set), {0},
+    EXPORT(add_in_place), EXPORT(update_checksums), EXPORT(list_instruction_sets), EXPORT(select_instruction_set), {0},
 };
 
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_kernels", .m_size = -1, .m_methods = methods};

@@ -16,7 +16,7 @@ from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, ZERO
 from coded_kmeans.circuits.schedule import Circuit, Layer
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.rmfe import ONES, REEMBED
-from coded_kmeans.fields.binary import BINARY_FIELD, CHECKSUM_GATE, FIRST_RESHARED_ROW, NO_ROWS
+from coded_kmeans.fields.binary import BINARY_FIELD, CHECKSUM_GATE, FIRST_RESHARED_ROW, NO_ROWS, update_checksums
 from coded_kmeans.fields.field import Array
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.runtime.cost import HOP_PRICE_BYTES
@@ -96,9 +96,10 @@ class Wires:
             checksums = self._run_gates_twice(layer, results, reshared)
         else:
             checksums = BINARY_FIELD.run_gates(self._rows, layer.gates, results, reshared)
-        if checksums[layer.verifying_gates].tobytes() != self._checksums[layer.verified_rows].tobytes():
+        if not update_checksums(
+            self._checksums, checksums, layer.verified_rows, layer.verifying_gates, layer.saved_rows, layer.saving_gates
+        ):
             raise self._session.create_self_check_error("a wire")
-        self._checksums[layer.saved_rows] = checksums[layer.saving_gates]
         if is_last:
             results = np.take(self._rows, circuit.outputs, axis=0)
             self._session.output_checks.append(functools.partial(self._verify_outputs, results))

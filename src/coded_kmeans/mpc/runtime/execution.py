@@ -40,7 +40,8 @@ class Output(NamedTuple):
 
 def compute_checksum(data: Array | Payload) -> int:
     """Return a checksum of the bytes of `data` in C order. It detects accidents, not forgeries."""
-    return xxhash.xxh3_64_intdigest(np.ascontiguousarray(data).data if isinstance(data, np.ndarray) else data)
+    contiguous = np.ascontiguousarray(data) if isinstance(data, np.ndarray) else data
+    return xxhash.xxh3_64_intdigest(contiguous)  # type: ignore[arg-type]
 
 
 def _find_guarded_sharings(program: Program) -> set[Sharing]:

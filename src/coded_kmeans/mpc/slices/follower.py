@@ -47,7 +47,7 @@ class Follower:
         """What this worker has yet to send in `step`."""
         self._dealings: dict[int, tuple[bool, Payload]] = {}
         self._dealt_count, self._requested_step, self._replied_step = 0, -1, -1
-        self._has_ended = False
+        self._has_ended = self._has_result_steps = False
         self._digest_checks: list[tuple[Field, Buffer, int]] = []
         """Dealt shares are compared again once they have a checksum or were copied, so no time is unguarded (leak)."""
         self.result: Sequence[Array] | None = None
@@ -64,12 +64,15 @@ class Follower:
         for table in self._tables:
             table.release_leader(self._leader)
         self._has_ended, self._transcript, self._shares, self._tables, self._dealings = True, None, None, (), {}
+        self._has_result_steps = False
         self._digest_checks.clear()
 
     def record_frame(self, step: int, flags: int, payload: Payload) -> None:
         if flags & (SHARES | SEEDS) and step >= self.step and not self._has_ended:
             self._dealings.setdefault(step, (bool(flags & SEEDS), payload))
             self._dealt_count = max(self._dealt_count, step + 1)
+            if step in self._program.result_steps:
+                self._has_result_steps = self._dealings.keys() >= self._program.result_steps
         if flags & REQUEST:
             self._requested_step = max(self._requested_step, step + bool(flags & (SHARES | SEEDS)))
 
@@ -77,15 +80,11 @@ class Follower:
         is_current = self._shares is not None and self._dealt_count <= self.step
         return is_current and self._replied_step < self._requested_step <= self.step
 
-    def _can_skip_to_result(self) -> bool:
-        steps = self._program.result_steps
-        return bool(steps) and self._dealings.keys() >= steps
-
     def count_missed_steps(self) -> int | None:
         """Return the number of steps that `advance` has yet to apply, or None if it has nothing to do."""
         if not self._transcript:
             return None
-        if self._can_skip_to_result():
+        if self._has_result_steps:
             return 0
         if self.step < 0 or self.step in self._dealings:
             return self._dealt_count - self.step
@@ -94,7 +93,7 @@ class Follower:
     def advance(self) -> Frames | None:
         """Apply at most one step. Return the reply if the leader has requested one and no later step has arrived."""
         program, dealings = self._program, self._dealings
-        if self._can_skip_to_result():
+        if self._has_result_steps:
             self.result = [
                 np.concatenate([self._read_dealings(step)[0] for step in program.reshare_steps[output]])
                 for output in program.outputs.values()

@@ -116,7 +116,7 @@ def _build_table(field: Field, readers: Iterable[ShareReader], shape: tuple[int,
 
 def _compute_weight_checksums(weights: Array, skipped_sets: Iterable[int]) -> list[int]:
     """Include each leader's skipped set. Its weights are zeros, so skipping another would zero a part of the pad."""
-    return [compute_checksum(row.data) ^ skipped_set for row, skipped_set in zip(weights, skipped_sets, strict=True)]
+    return [compute_checksum(row) ^ skipped_set for row, skipped_set in zip(weights, skipped_sets, strict=True)]
 
 
 class _PadCode:

@@ -33,7 +33,7 @@ from coded_kmeans.mpc.slices.wire_format import count_saved_bytes, pack_words, u
 PAD_STAGE = "slices"
 LEADER_THREAD_DIVISOR = 16
 """A leader's step has many small kernels, so it leaves the event loop only at this multiple of the usual size."""
-STEPS_PER_TURN = 8
+STEPS_PER_TURN = 16
 """The event loop receives frames after this many steps of followers. They run on its thread: in a busy virtual
 machine, handing over the GIL costs more than a step (journal/slices.md)."""
 BLOCKED_RUN_SECONDS = 2.0
@@ -367,17 +367,22 @@ class _Runner:
                 self._has_work.clear()
 
     def _advance_followers(self) -> None:
-        step_count, rank_limit = 0, self._session.step_order.get_rank_limit()
-        while self._heap and self._heap[0][0] <= rank_limit and step_count < STEPS_PER_TURN:
+        """The replies follow the turn's last step: a step and a send would evict each other's code from the caches."""
+        replies: list[tuple[int, Frames | None]] = []
+        rank_limit = self._session.step_order.get_rank_limit()
+        while self._heap and self._heap[0][0] <= rank_limit and len(replies) < STEPS_PER_TURN:
             run_id = heapq.heappop(self._heap)[1]
             follower = self._followers[run_id]
             if (rank := self._rank_run(run_id, follower)) is not None and rank <= rank_limit:
-                self._advance_follower(run_id, follower)
-                step_count += 1
+                replies.append((run_id, self._advance_follower(run_id, follower)))
             self._queued_runs.remove(run_id)
             self._schedule_follower(run_id, follower)
+        for run_id, reply in replies:
+            if reply:
+                self._send_frames(run_id, reply)
 
-    def _advance_follower(self, run_id: int, follower: Follower) -> None:
+    def _advance_follower(self, run_id: int, follower: Follower) -> Frames | None:
+        """Return the reply in its wire format, if there is one."""
         if reply := follower.advance():
             if saved_bytes := self._saved_reply_bytes[reply.step]:
                 reply = reply._replace(messages=[(to, pack_words(data, saved_bytes)) for to, data in reply.messages])
@@ -385,13 +390,13 @@ class _Runner:
                 reply = reply._replace(
                     messages=[(leader, append_checksum(data).data) for leader, data in reply.messages]
                 )
-            self._send_frames(run_id, reply)
         if follower.result is not None:
             follower.end()
             self._results |= 1 << run_id
             self._missing_slices.discard(self._slice_indexes[run_id])
             self._has_new_result.set()
             self._report(is_urgent=not self._missing_slices)
+        return reply
 
 
 def _add_slices(
