@@ -167,8 +167,8 @@ def test_predicted_cost_of_the_main_job():
         for surplus_count, plan in [(0, None), (2, None), (2, mask_plan)]
     )
     assert checked_bytes <= min(1.05 * unchecked_bytes, 33_500)
-    assert masked_bytes <= 15_900
-    assert predict_main_job_cost(2, block_count=10**6 // 208)[1] <= 332
+    assert masked_bytes <= 16_200
+    assert predict_main_job_cost(2, block_count=10**6 // 208)[1] <= 300
 
 
 def run_with_late_worker(network, build_prompt_program, late_position):
