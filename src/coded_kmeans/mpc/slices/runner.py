@@ -1,4 +1,8 @@
-"""Runs a batch's slices on one worker: connects the leaders, followers and epochs to the session."""
+"""Runs a batch's slices on one worker: connects the leaders, followers and epochs to the session.
+
+The steps of leaders and followers run on the event loop's thread. They consist of many short kernels, and another
+thread would wait for the GIL after each (journal/follower-steps.md).
+"""
 
 import asyncio
 import functools
@@ -31,11 +35,8 @@ from coded_kmeans.mpc.slices.standby import StandbyLeader
 from coded_kmeans.mpc.slices.wire_format import count_saved_bytes, pack_words, unpack_words
 
 PAD_STAGE = "slices"
-LEADER_THREAD_DIVISOR = 16
-"""A leader's step has many small kernels, so it leaves the event loop only at this multiple of the usual size."""
 STEPS_PER_TURN = 16
-"""The event loop receives frames after this many steps of followers. They run on its thread: in a busy virtual
-machine, handing over the GIL costs more than a step (journal/slices.md)."""
+"""The event loop receives frames after this many steps of followers."""
 BLOCKED_RUN_SECONDS = 2.0
 REPORT_TYPES = {"any leader": SliceReport, "single epoch": SingleEpochReport, "own slices": OwnSliceReport}
 
@@ -310,17 +311,10 @@ class _Runner:
             await has_quorum.wait()
             leader.remove_followers(session.departed_positions)
             seeded_positions = leader.choose_seeded_positions()
-            hops = leader.advance(
-                await session.channel.compute(
-                    functools.partial(
-                        self._deal_answers, run_id, step, exchange, leader.get_replies(step), seeded_positions
-                    ),
-                    self._size
-                    * max(exchange.reply.byte_count, exchange.dealings[0].byte_count)
-                    // LEADER_THREAD_DIVISOR,
-                ),
-                seeded_positions,
+            deal = functools.partial(
+                self._deal_answers, run_id, step, exchange, leader.get_replies(step), seeded_positions
             )
+            hops = leader.advance(await session.channel.compute(deal, 0), seeded_positions)
             has_quorum.clear()
             while hops:
                 self._send_frames(run_id, hops.pop())
