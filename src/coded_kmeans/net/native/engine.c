@@ -18,9 +18,8 @@
 #include "transport.h"
 
 #define EPOLL_BATCH_SIZE 256
-/* These bound the time that `take_events` takes from the event loop. */
+/* It bounds the time that `take_events` takes from the event loop. */
 #define CALLER_BATCH_SIZE 64
-#define CALLER_BATCH_BYTES (4 * 1024 * 1024)
 /* Charged for each event, so that the limit on their bytes also bounds their number. */
 #define EVENT_OVERHEAD_BYTES 256
 /* A thread posts its events after each batch of epoll results, or earlier at this size. */
@@ -104,7 +103,7 @@ static size_t serve_stream(struct stream *stream, uint32_t readiness, struct eve
     bool is_open = stream->ssl && stream->end_event, is_reader = stream->thread_interest & EPOLLIN;
     /* Unless this thread reads the stream, a write detects the socket's error. */
     if (is_open &&
-        ((is_reader && readiness & ~EPOLLOUT && !read_stream(stream, thread->scratch, CHUNK_BYTES, &new_events)) ||
+        ((is_reader && readiness & ~EPOLLOUT && !read_stream(stream, thread->scratch, &new_events)) ||
          ((!is_reader || readiness & EPOLLOUT) && !finish_write(stream, write_stream(stream, thread->scratch)))))
         end_stream(stream, &new_events);
     size_t byte_count = count_event_bytes(&new_events);
@@ -134,9 +133,8 @@ void take_events(struct engine *engine, struct event_queue *events) {
     for (int index = 0; index < result_count; index++) {
         struct stream *stream = results[index].data.ptr;
         if (!stream) continue;
-        size_t capacity = MIN(CALLER_BATCH_BYTES / result_count, CHUNK_BYTES);
         pthread_mutex_lock(&stream->lock);
-        if (stream->end_event && !(read_stream(stream, engine->caller_scratch, capacity, events) &&
+        if (stream->end_event && !(read_stream(stream, engine->caller_scratch, events) &&
                                    select_reader(stream, stream->small_frame_count > 0)))
             end_stream(stream, events);
         pthread_mutex_unlock(&stream->lock);

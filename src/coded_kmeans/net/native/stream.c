@@ -194,8 +194,8 @@ bool replace_input_bio(struct stream *stream, struct event_queue *events) {
     return is_valid;
 }
 
-bool read_stream(struct stream *stream, struct scratch *scratch, size_t capacity, struct event_queue *events) {
-    ssize_t size = recv(stream->socket, scratch->ciphertext, capacity, 0);
+bool read_stream(struct stream *stream, struct scratch *scratch, struct event_queue *events) {
+    ssize_t size = recv(stream->socket, scratch->ciphertext, CHUNK_BYTES, 0);
     if (size <= 0) return size < 0 && (errno == EAGAIN || errno == EINTR);
     return decrypt_frames(stream, scratch->ciphertext, size, events);
 }

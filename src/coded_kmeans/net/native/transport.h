@@ -134,7 +134,7 @@ void free_outbound_frame(struct outbound_frame *frame);
 bool copy_unsent_payload(struct stream *stream);
 bool replace_output_bio(struct stream *stream);
 bool replace_input_bio(struct stream *stream, struct event_queue *events);
-bool read_stream(struct stream *stream, struct scratch *scratch, size_t capacity, struct event_queue *events);
+bool read_stream(struct stream *stream, struct scratch *scratch, struct event_queue *events);
 enum write_result write_stream(struct stream *stream, struct scratch *scratch);
 void release_stream_resources(struct stream *stream);
 
