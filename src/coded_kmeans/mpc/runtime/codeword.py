@@ -60,7 +60,7 @@ class Codeword:
         result = field.matmul(
             matrix, rows, bit_transposed=self.bit_transposed, digests=digests, cauchy_form=cauchy_form
         )
-        if np.count_nonzero(syndromes := result[len(decoder) :]):
+        if (syndromes := result[len(decoder) :]).any():
             point = self.code.locate_syndromes(
                 points, field.transpose_bits(syndromes) if self.bit_transposed else syndromes
             )

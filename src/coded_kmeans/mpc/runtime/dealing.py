@@ -102,8 +102,7 @@ def verify_polynomials(
 ) -> None:
     """Raise ProtocolError unless this worker's own `shares` and secrets[`slots`, :] lie on polynomials of `degree`."""
     values = {**shares, **({} if secrets is None else dict(zip(code.slot_points[slots], secrets[slots], strict=True)))}
-    syndrome_count = min(len(values) - degree - 1, SELF_CHECK_COUNTS[code.field.name])
-    if np.count_nonzero(code.compute_syndromes(values, syndrome_count)):
+    if code.compute_syndromes(values, min(len(values) - degree - 1, SELF_CHECK_COUNTS[code.field.name])).any():
         raise session.create_self_check_error("a dealing")
 
 
