@@ -32,6 +32,7 @@ Each file records one design decision: the problem, the options with their figur
 - [slices-on-one-machine.md](slices-on-one-machine.md): The CPU time of slices on one machine, against both releases
 - [leader-work.md](leader-work.md): A leader's step, the dealing of pads, and reading a batch's objects
 - [follower-work.md](follower-work.md): A follower's gates, pads and seeds
+- [follower-steps.md](follower-steps.md): Fewer and cheaper steps of a slice, and the release of free memory
 - [update-slice.md](update-slice.md): The update's division as one slice of packed values
 - [program-model.md](program-model.md): Declaring each operation once, on typed sharings
 - [program-model-review.md](program-model-review.md): A second model's review of the program model
