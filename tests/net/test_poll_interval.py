@@ -27,6 +27,17 @@ def test_frames_wait_for_the_next_poll_and_arrive_in_order(harness):
         await harness.wait_until(lambda: server.frames == frames)
 
 
+def test_frames_arrive_after_an_idle_interval_and_after_the_interval_is_removed(harness):
+    @harness.run_test
+    async def _():
+        client, server = map(harness.start_endpoint, await harness.connect_pair())
+        for index, (interval_seconds, idle_seconds) in enumerate([(0.01, 0.1), (0.01, 0), (0, 0), (0, 0)]):
+            set_poll_interval(lambda seconds=interval_seconds: seconds)
+            client.connection.send(b"header")
+            await harness.wait_until(lambda count=index + 1: len(server.frames) == count)
+            await asyncio.sleep(idle_seconds)
+
+
 def test_large_frames_and_the_end_of_a_connection_arrive_despite_an_interval(harness, core_count):
     @harness.run_test
     async def _():

@@ -167,7 +167,7 @@ class _Dispatcher:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.engine = Engine(IO_THREAD_COUNT, MAXIMUM_UNDELIVERED_BYTES, _small_hop_bytes)
         self.connections: dict[int, TlsConnection] = {}
-        self._loop, self._is_flush_scheduled = loop, False
+        self._loop, self._is_flush_scheduled, self._has_reader = loop, False, False
         self.get_poll_seconds: Callable[[], float] = lambda: 0.0
         self._wakeup_time: float | None = None
         """Of the first poll since the connections were last drained."""
