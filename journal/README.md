@@ -18,6 +18,7 @@ Each file records one design decision: the problem, the options with their figur
 - [narrow-scores.md](narrow-scores.md): Taking the scores' width from each feature's bounds
 - [standby.md](standby.md): Sending to little more than a quorum, packed frames, and the fault threshold for a site's outage
 - [full-uplinks.md](full-uplinks.md): Why capped uplinks idle, and what overlapping batches gain
+- [fewer-bytes.md](fewer-bytes.md): The bytes of leader masks by step, three savings, and the rejected ones
 - [next-job-masks.md](next-job-masks.md): Preparing a recurring job's masks before it is created
 - [speculation.md](speculation.md): Running the first pass before the cutoff, and why a warm start cannot
 - [stored-masks.md](stored-masks.md): Running the conversions' adders before the cutoff

@@ -3,7 +3,7 @@
 **State:** a job that the inventory's uplinks limit gets this tournament, with *leader masks*. All other jobs keep the binary one. The form with *shared masks*
 lost everywhere, and is in `experiments/shared_masks.patch` with its rank tests.
 
-Later changes are in [standby.md](standby.md), [full-uplinks.md](full-uplinks.md) and [next-job-masks.md](next-job-masks.md).
+Later changes are in [standby.md](standby.md), [full-uplinks.md](full-uplinks.md), [fewer-bytes.md](fewer-bytes.md) and [next-job-masks.md](next-job-masks.md).
 
 ## Problem and roofline
 
@@ -122,7 +122,7 @@ So `planning/mask_choice.py` takes them only below 80 MB/s per engine, where the
 
 The comparison multiplies its masks, so a plain rank test does not apply. The tests fix the slots that a leader opens, derive the only masks that give them
 from each set of secrets, and compare the spans of the views. Gates are not linear either, so equal spans are evidence there and no proof. The proof is by
-steps: for given values, `(a, b, v, w)` and the five decoded values determine each other, and every other step is a reshare. The joint tests have T = 1 and words of 4 bits.
+steps: for given values, `(a, b, v, w)` and the five decoded values determine each other, and every other step is a reshare. The joint tests have words of 4 bits, and [T up to 2](fewer-bytes.md#tests).
 In GF(2^8) they omit the checks of shares, whose pads were most of the rank and so of the time.
 
 ## What failed, or was not built

@@ -1,5 +1,7 @@
 # The sums as triple products
 
+The digits have since become [360 bytes cheaper](fewer-bytes.md#changes).
+
 ## Problem
 
 A one-hot vector of 64 entries costs 57 reshared products per row. That was 3,252 bytes per row at n = 150 and
