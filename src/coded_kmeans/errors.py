@@ -43,3 +43,7 @@ class UnavailableError(CodedKMeansError):
 
 class ExpiredRevisionError(UnavailableError):
     """The coordinator cannot exclude a rollback of the store since the request's revision. The copy had no effect."""
+
+
+class BusyError(UnavailableError):
+    """The request has waited behind others that succeeded. The client repeats it, and its timeout restarts."""

@@ -16,6 +16,7 @@ from coded_kmeans.client.connections.operations import get_operation
 from coded_kmeans.client.connections.peers import Peer, generate_backoff_delays
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.errors import (
+    BusyError,
     CodedKMeansError,
     ExpiredRevisionError,
     PermissionDeniedError,
@@ -80,6 +81,9 @@ class CoordinatorPool:
         def is_outdated() -> bool:
             return update_count != self._update_count and not call.was_sent
 
+        def has_ended() -> bool:
+            return bool(call.responses) or is_outdated() or (fail_fast and call.is_unreachable)
+
         async with TaskScope() as scope:
             call = _CoordinatorCall(request, response_type, tuple(self._coordinators), scope)
             if self._find_coordinators:
@@ -89,9 +93,8 @@ class CoordinatorPool:
             if fail_fast and timeout_seconds > UNREACHABLE_TIMEOUT_SECONDS:
                 await scope.wait_until(lambda: call.responses or is_outdated(), UNREACHABLE_TIMEOUT_SECONDS)
                 timeout_seconds -= UNREACHABLE_TIMEOUT_SECONDS
-            await scope.wait_until(
-                lambda: call.responses or is_outdated() or (fail_fast and call.is_unreachable), timeout_seconds
-            )
+            while await scope.wait_until(lambda: has_ended() or call.is_queued, timeout_seconds) and not has_ended():
+                call.is_queued, timeout_seconds = False, self._timeout_seconds
         if is_outdated():
             return await self.call(request, response_type, fail_fast=fail_fast)
         if not call.responses:
@@ -126,6 +129,8 @@ class _CoordinatorCall(Generic[R]):
         self.responses: list[tuple[Peer, R | CodedKMeansError]] = []
         self.fastest_response_seconds = math.inf
         """Without the time to connect."""
+        self.is_queued = False
+        """Whether a coordinator has raised BusyError since the timeout last restarted."""
         self._request, self._response_type = request, response_type
         self._coordinators, self._scope = coordinators, scope
         self._errors: dict[Peer, CodedKMeansError] = {}
@@ -192,6 +197,7 @@ class _CoordinatorCall(Generic[R]):
                 return
             except CodedKMeansError as error:
                 self._errors[coordinator] = error
+                self.is_queued |= isinstance(error, BusyError)
             self._scope.notify_waiters()
             await asyncio.sleep(delay_seconds)
 

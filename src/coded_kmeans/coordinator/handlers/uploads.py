@@ -28,6 +28,7 @@ from coded_kmeans.coordinator.handlers.admission import (
     check_exclusivity,
     check_minimums,
 )
+from coded_kmeans.coordinator.handlers.upload_queue import UploadQueue
 from coded_kmeans.coordinator.maintenance.losses import find_lost_objects
 from coded_kmeans.coordinator.maintenance.validation import list_blocked_validations, plan_validations
 from coded_kmeans.coordinator.state.lifecycle import check_before_cutoff, end_stagings, read_progress
@@ -48,9 +49,7 @@ RETAINED_TOMBSTONE_COUNT = 16
 
 class UploadService:
     def __init__(self, context: Context) -> None:
-        self._context = context
-        self._lock = asyncio.Lock()
-        """Only reduces conflicts: the transactions are conditional. A retry keeps it, or it could starve."""
+        self._context, self._queue = context, UploadQueue(context.view)
 
     async def begin_upload(self, holder: str, upload: BeginUpload) -> UploadReceipt | UploadPlan:
         context, is_resumed = self._context, True
@@ -70,7 +69,7 @@ class UploadService:
                 if not progress.job.accepts_uploads or await fence.block_earlier_requests():
                     return _create_receipt(manifest)
                 continue
-            async with self._lock:
+            async with self._queue.take_turn():
                 while fence == await read_job_fence(context, upload.job_id, upload.revision, holder, upload.name):
                     progress = await read_progress(context, upload.job_id)
                     if _find_upload(progress, holder, upload) != (manifest, None):
@@ -176,7 +175,7 @@ class UploadService:
             if indexes := self._list_new_segments(progress, staging, encodings):
                 if missing := await self._find_missing_segments(progress, staging, encodings, indexes):
                     return MissingSegments(missing)
-                async with self._lock:
+                async with self._queue.take_turn():
                     while not await self._submit_segments(staging, encodings, indexes):
                         pass
             elif loop.time() < deadline:
@@ -219,7 +218,7 @@ class UploadService:
         progress = await read_progress(context, staging.upload.job_id)
         if staging not in progress.active_stagings or not progress.job.accepts_uploads:
             return True
-        if await self._find_missing_segments(progress, staging, encodings, indexes):  # It may have waited for the lock.
+        if await self._find_missing_segments(progress, staging, encodings, indexes):  # It may have waited for its turn.
             return True
         check_before_cutoff(context, progress.job)
         if staging.state == "storing":
