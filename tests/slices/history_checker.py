@@ -5,8 +5,8 @@ from collections import defaultdict
 import numpy as np
 
 from coded_kmeans.coding.lagrange import get_code
-from coded_kmeans.coordinator.scheduling.attempt import MISSED_HEARTBEAT_SECONDS
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
+from coded_kmeans.coordinator.state.cluster.registry import MISSED_HEARTBEAT_SECONDS
 from coded_kmeans.fields.field import DIGEST_BYTES
 from coded_kmeans.fields.random import SEED_BYTES
 from coded_kmeans.mpc.runtime.codeword import remove_checksum

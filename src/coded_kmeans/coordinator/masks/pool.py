@@ -28,11 +28,12 @@ from coded_kmeans.coordinator.masks.inventory import (
 )
 from coded_kmeans.coordinator.masks.next_jobs import NextJobs, list_owner_ids
 from coded_kmeans.coordinator.scheduling.admission import admits_batch
-from coded_kmeans.coordinator.scheduling.attempt import MISSED_HEARTBEAT_SECONDS, Attempt
+from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
 from coded_kmeans.coordinator.scheduling.group_memory import GroupMemory
 from coded_kmeans.coordinator.scheduling.idle_work import has_advancing_job, list_jobs_before_cutoff
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
+from coded_kmeans.coordinator.state.cluster.registry import MISSED_HEARTBEAT_SECONDS
 from coded_kmeans.coordinator.waiting import POLL_SECONDS
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.leader_load import LeaderPool

@@ -8,7 +8,6 @@ from collections.abc import Callable, Collection
 import msgspec
 
 from coded_kmeans.api.control import (
-    HEARTBEAT_SECONDS,
     CoordinatorMessage,
     Decided,
     EndAttempt,
@@ -25,7 +24,7 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.scheduling.admission import BatchLoad
 from coded_kmeans.coordinator.scheduling.attempt_state import AttemptState, Disconnect, Failure, Received, Success, Tick
 from coded_kmeans.coordinator.scheduling.group_memory import GroupMemory, Reservation
-from coded_kmeans.coordinator.state.cluster.registry import RESPONSIVE_SECONDS, WorkerLink, WorkerRegistry
+from coded_kmeans.coordinator.state.cluster.registry import MISSED_HEARTBEAT_SECONDS, WorkerLink, WorkerRegistry
 from coded_kmeans.coordinator.waiting import ChangeSignal
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad, LeaderPool
@@ -40,7 +39,6 @@ MAXIMUM_EAGER_GROUP_SIZE, COALESCING_SECONDS = 64, 0.05
 """The concurrent sliced attempts of a larger group collect their reports for this long before each tick."""
 BLOCKED_SECONDS = 1.25
 """Without progress for this long, an attempt is not using the links."""
-MISSED_HEARTBEAT_SECONDS = 1.2 * HEARTBEAT_SECONDS
 LINGER_SECONDS = 1.0
 PREEMPTION_SECONDS = 2.0
 """The slower members of a finished attempt keep its memory this long. The next attempt allocates its own gradually."""
@@ -76,7 +74,11 @@ class Attempt:
         self._positions = {link: position for position, link in self._links.items()}
         self._latest_links = {link.index: link for link in self._links.values()}
         self._workers = workers
-        self._linked_positions, self._omitted_positions = build_mask(self._links), self._get_positions(omitted_workers)
+        self._connected_positions, self._omitted_positions = 0, self._get_positions(omitted_workers)
+        self._link_change_count = -1
+        self._progress_counters: dict[int, int] = {}
+        """As `Tick.progress`."""
+        self._transmitting_positions = 0
         self._awaited_positions = [
             position
             for position, index in enumerate(workers)
@@ -165,7 +167,6 @@ class Attempt:
                 self._awaited_positions.remove(position)
                 self._links[position] = self._latest_links[link.index] = link
                 self._positions[link] = position
-                self._linked_positions |= 1 << position
                 link.send(JoinAttempt(self.plan), key=self.plan.attempt_id)
                 for message in self._decisions:
                     link.send(message, key=self.plan.attempt_id)
@@ -195,39 +196,44 @@ class Attempt:
     def _get_positions(self, workers: Collection[int]) -> int:
         return build_mask(position for position, index in enumerate(self._workers) if index in workers)
 
+    def _record_heartbeat(self, link: WorkerLink) -> None:
+        heartbeat, attempt_id = link.heartbeat, self.plan.attempt_id
+        if (position := self._positions.get(link)) is None:
+            return
+        if attempt_id in heartbeat.progress:
+            local_counter = heartbeat.local_progress.get(attempt_id, 0)
+            self._progress_counters[position] = heartbeat.progress[attempt_id] + local_counter
+        else:
+            self._progress_counters.pop(position, None)
+        if (attempt_id in heartbeat.transmitting_attempts) != self._transmitting_positions >> position & 1:
+            self._transmitting_positions ^= 1 << position
+
     def _create_tick(self) -> Tick:
-        now, attempt_id = self._loop.time(), self.plan.attempt_id
-        responsive_since, timely_since = now - RESPONSIVE_SECONDS, now - MISSED_HEARTBEAT_SECONDS
-        responsive = timely = (1 << len(self._workers)) - 1
-        for position, link in enumerate(map(self._registry.links.get, self._workers)):
-            if link is None or link.connection.is_closed or link.last_seen <= responsive_since:
-                responsive ^= 1 << position
-            elif link.last_seen <= timely_since:
-                timely ^= 1 << position
-        connected, progress, transmitting = self._linked_positions, {}, 0
-        for position, link in self._links.items():
-            if link.connection.is_closed:
-                connected ^= 1 << position
-            if (counter := link.heartbeat.progress.get(attempt_id)) is not None:
-                progress[position] = counter + link.heartbeat.local_progress.get(attempt_id, 0)
-                transmitting |= (attempt_id in link.heartbeat.transmitting_attempts) << position
+        if self._link_change_count != self._registry.link_change_count:
+            self._link_change_count = self._registry.link_change_count
+            self._connected_positions = build_mask(
+                position for position, link in self._links.items() if not link.connection.is_closed
+            )
+        liveness = self._registry.get_liveness(self._workers)
         return Tick(
-            now,
-            connected,
-            responsive & ~self._omitted_positions,
-            timely & responsive,
-            progress,
+            self._loop.time(),
+            self._connected_positions,
+            liveness.responsive & ~self._omitted_positions,
+            liveness.timely,
+            self._progress_counters,
             self._centers,
-            transmitting & connected,
+            self._transmitting_positions & self._connected_positions,
         )
 
     async def run(self, on_agreement: Callable[[], object] = lambda: None) -> Success | Failure:
         """Return a Success once the outputs are durable on a quorum. Call `end` whatever the outcome."""
         self._registry.attempt_handlers[self.plan.attempt_id] = self._handle_message
+        self._registry.heartbeat_handlers[self.plan.attempt_id] = self._record_heartbeat
         self._broadcast(self.plan)
         while True:
-            self._admit_awaited_workers()
-            self._end_on_new_links()
+            if self._link_change_count != self._registry.link_change_count:
+                self._admit_awaited_workers()
+                self._end_on_new_links()
             self._load.has_spare_epoch_memory = self._memory.admits_spare_epoch(self._reservation)
             for instruction in self.state.handle_event(self._create_tick()):
                 match instruction:
@@ -265,6 +271,7 @@ class Attempt:
         self._load.close()
         self._memory.reservations.discard(self._reservation)
         self._registry.attempt_handlers.pop(self.plan.attempt_id, None)
+        self._registry.heartbeat_handlers.pop(self.plan.attempt_id, None)
         for link in self._links.values():
             link.connection.discard(self.plan.attempt_id)
         self._broadcast(EndAttempt(self.plan.attempt_id))

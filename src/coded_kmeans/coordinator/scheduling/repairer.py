@@ -21,7 +21,7 @@ from coded_kmeans.api.tasks import RepairTask, ValidateTask, describe_missing_ch
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.context import Context, Stall
 from coded_kmeans.coordinator.maintenance.validation import has_input_quorum
-from coded_kmeans.coordinator.scheduling.attempt import MISSED_HEARTBEAT_SECONDS, Attempt
+from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
 from coded_kmeans.coordinator.scheduling.broken_links import BrokenLinks
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
@@ -29,6 +29,7 @@ from coded_kmeans.coordinator.scheduling.repair_pacing import RepairPacer
 from coded_kmeans.coordinator.scheduling.repair_runner import Repair, RepairRunner
 from coded_kmeans.coordinator.scheduling.retry_policy import FULL_SWEEP_COUNT, GiveUp, RetryPolicy, Slack
 from coded_kmeans.coordinator.state.catalog import TaskKey
+from coded_kmeans.coordinator.state.cluster.registry import MISSED_HEARTBEAT_SECONDS
 from coded_kmeans.coordinator.state.inventory_cache import InventoryCache, list_incomplete_objects
 from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject, ReadyTask
 from coded_kmeans.coordinator.state.results import get_writable_mask, list_objects_without_quorum

@@ -9,11 +9,13 @@ import sys
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from coded_kmeans.api.control import (
+    HEARTBEAT_SECONDS,
     CoordinatorMessage,
     DeleteObjects,
     EndAttempt,
@@ -35,6 +37,7 @@ from coded_kmeans.mpc.runtime.messages import build_mask
 from coded_kmeans.net.interface import Buffer, Connection
 
 RESPONSIVE_SECONDS = 3.0
+MISSED_HEARTBEAT_SECONDS = 1.2 * HEARTBEAT_SECONDS
 STARTUP_SECONDS = 4.0
 """After a coordinator's start, every running worker connects within this time."""
 MAXIMUM_CLOCK_DRIFT = 0.001
@@ -110,6 +113,16 @@ class WorkerLink:
         return future.result() if future.done() else b""
 
 
+class Liveness(NamedTuple):
+    """Bitmasks of positions in a tuple of workers."""
+
+    responsive: int
+    timely: int
+    """Those that have not missed a heartbeat."""
+    expiry_time: float
+    """No position changes before it, unless a link changes or a worker that is not timely sends a message."""
+
+
 class WorkerRegistry:
     def __init__(self, worker_count: int) -> None:
         self._worker_count = worker_count
@@ -126,7 +139,7 @@ class WorkerRegistry:
         self.mask_names: dict[str, float] = {}
         """Those of the masks, each with the event loop's time of its first report, or -inf if a new link listed it."""
         self._object_change_counts: Counter[str] = Counter()
-        self._link_change_count = 0
+        self.link_change_count = 0
         self.record_bitmaps: dict[str, dict[RecordVersion, int]] = {}
         """As `location_masks`, for each version of a record, by its scope."""
         self.record_change_counts: Counter[str] = Counter()
@@ -146,6 +159,9 @@ class WorkerRegistry:
         self.run_counts, self.repeated_run_counts = Counter[int](), Counter[int]()
         """By leader, the runs of slices that this coordinator has started, and those that another has followed."""
         self.attempt_handlers: dict[bytes, Callable[[WorkerLink, Reported | Finished | Failed], None]] = {}
+        self.heartbeat_handlers: dict[bytes, Callable[[WorkerLink], None]] = {}
+        """By attempt id. Each is called after a heartbeat that lists its attempt, or is the first not to list it."""
+        self._liveness: dict[tuple[int, ...], Liveness] = {}
         self.list_attachments: Callable[[WorkerLink, str], dict[str, bytes]] = lambda link, name: {}
         self.changed = ChangeSignal()
         self.link_added = ChangeSignal()
@@ -182,19 +198,44 @@ class WorkerRegistry:
         """Return a mask of worker indexes."""
         return build_mask(self.get_responsive_workers(workers))
 
+    def get_liveness(self, workers: tuple[int, ...]) -> Liveness:
+        """The attempts of a group share the result, so that their ticks do not each visit every member."""
+        now = self._loop.time()
+        if (cached := self._liveness.get(workers)) and now < cached.expiry_time:
+            return cached
+        responsive = timely = (1 << len(workers)) - 1
+        responsive_since, timely_since = now - RESPONSIVE_SECONDS, now - MISSED_HEARTBEAT_SECONDS
+        oldest_time, expiry_time = now, math.inf
+        for position, link in enumerate(map(self.links.get, workers)):
+            if link is None or link.connection.is_closed or link.last_seen <= responsive_since:
+                responsive ^= 1 << position
+            elif link.last_seen <= timely_since:
+                timely ^= 1 << position
+                expiry_time = min(expiry_time, link.last_seen + RESPONSIVE_SECONDS)
+            elif link.last_seen < oldest_time:
+                oldest_time = link.last_seen
+        expiry_time = min(expiry_time, oldest_time + MISSED_HEARTBEAT_SECONDS)
+        liveness = self._liveness[workers] = Liveness(responsive, timely & responsive, expiry_time)
+        return liveness
+
     def get_inventory_version(self, job_id: str) -> int:
         """Return a number that increases whenever the locations of the job's objects change."""
-        return self._link_change_count + self._object_change_counts[job_id]
+        return self.link_change_count + self._object_change_counts[job_id]
 
     def _handle_message(self, link: WorkerLink, header: bytes, payload: Buffer) -> None:
-        link.last_seen = self._loop.time()
+        previous_time, link.last_seen = link.last_seen, self._loop.time()
+        if previous_time <= link.last_seen - MISSED_HEARTBEAT_SECONDS:
+            self._liveness.clear()
         match message := _decoder.decode(header):
             case Heartbeat():
                 self.heartbeat_delays[link.index] = link.measure_delay(message)
-                is_first, link.heartbeat = not link.heartbeat.incarnation, message
+                previous, link.heartbeat = link.heartbeat, message
+                for attempt_id in previous.progress | message.progress:
+                    if heartbeat_handler := self.heartbeat_handlers.get(attempt_id):
+                        heartbeat_handler(link)
                 if math.isfinite(message.wall_time):
                     self.clock_offsets[link.index] = message.wall_time - link.last_seen
-                if is_first:
+                if not previous.incarnation:
                     for attempt_id in () if self.has_ever_connected(link.index) else self.missed_attempt_ids:
                         link.send(EndAttempt(attempt_id))
                     self.delay_margins[link.index] = link.last_seen - link.accepted_at
@@ -266,7 +307,8 @@ class WorkerRegistry:
             self._remove_link(previous)
             previous.connection.close()
         self.links[link.index] = link
-        self._link_change_count += 1
+        self._liveness.clear()
+        self.link_change_count += 1
         self._update_location_masks(link.index, sorted(link.objects), ())
         self._update_record_bitmaps(link, link.record_digests, is_added=True)
         self.link_added.notify()
@@ -275,7 +317,8 @@ class WorkerRegistry:
         if self.links.get(link.index) is link:
             self._update_record_bitmaps(link, link.record_digests, is_added=False)
             del self.links[link.index]
-            self._link_change_count += 1
+            self._liveness.clear()
+            self.link_change_count += 1
             self._update_location_masks(link.index, (), list(link.objects))
 
     def close(self) -> None:
