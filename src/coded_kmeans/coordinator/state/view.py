@@ -1,6 +1,5 @@
 """A coordinator's copy of the metadata. It may be stale, so every write that relies on it is conditional."""
 
-import asyncio
 import contextlib
 import logging
 import secrets
@@ -34,12 +33,15 @@ from coded_kmeans.coordinator.state.catalog import (
 )
 from coded_kmeans.coordinator.state.job_loader import JobLoader, MissingRangeError, Snapshot, predict_ranges
 from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.shared_reads import SharedReads
 from coded_kmeans.coordinator.waiting import ChangeSignal
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.metadata.interface import Entry, KeyRange
 from coded_kmeans.net.peer_certificates import PeerCertificates
 
 POLL_SECONDS = 0.05
+VERSION_READ_LIMIT = 4
+"""Of concurrent reads of VERSION_KEY. The background loops leave one for a request, which then waits for no other."""
 _CLUSTER_RANGES = (
     *map(KeyRange.from_key, (VERSION_KEY, GENERATION_KEY, PLACEMENT_KEY, CONFIGURATION_KEY)),
     *map(KeyRange, (JOB_PREFIX, PENDING_AUDIT_PREFIX, TOMBSTONE_PREFIX, REVOCATION_PREFIX, READMISSION_PREFIX)),
@@ -71,7 +73,8 @@ class MetadataView:
     ) -> None:
         self._cluster, self._catalog, self.peer_certificates = cluster, catalog, peer_certificates
         self._count_interruptions = count_interruptions
-        self._instance_id, self._lock = secrets.token_hex(8), asyncio.Lock()
+        self._instance_id = secrets.token_hex(8)
+        self._version_reads, self._snapshot_reads = SharedReads[Entry | None](VERSION_READ_LIMIT), SharedReads[None](1)
         self._started_read_count = self._last_completed_read = 0
         self.changed = ChangeSignal()
         self.version: int | None = None
@@ -164,19 +167,27 @@ class MetadataView:
     async def refresh(self) -> None:
         """Afterwards the view includes every transaction that completed before the call.
 
-        The check of VERSION_KEY takes no lock, so an unchanged store costs each caller one read.
+        The check of VERSION_KEY waits for no snapshot, so an unchanged store costs each caller at most one read.
         """
         earlier_count, entry = self._started_read_count, None
         if is_checked := not (self._is_invalid or self._catalog.written_version):
-            entry = await self._catalog.store.get(VERSION_KEY)
+            entry = await self._version_reads.run_read(lambda: self._catalog.store.get(VERSION_KEY))
             if self._is_current(entry):
                 return
-        async with self._lock:
-            # A read serves all callers that waited at its start.
-            if self._last_completed_read <= earlier_count and not (is_checked and self._is_current(entry)):
+
+        def is_refreshed() -> bool:
+            """A read serves all callers that waited at its start."""
+            return self._last_completed_read > earlier_count or (is_checked and self._is_current(entry))
+
+        async def read_unless_refreshed() -> None:
+            if not is_refreshed():
                 self._started_read_count += 1
                 await self._read_changes()
                 self._last_completed_read = self._started_read_count
+
+        await self._snapshot_reads.run_read(read_unless_refreshed)
+        while not is_refreshed():
+            await self._snapshot_reads.run_read(read_unless_refreshed)
 
     def _is_current(self, version_entry: Entry | None) -> bool:
         version = version_entry.revision if version_entry else 0
