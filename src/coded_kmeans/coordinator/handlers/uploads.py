@@ -31,7 +31,12 @@ from coded_kmeans.coordinator.handlers.admission import (
 from coded_kmeans.coordinator.handlers.upload_queue import UploadQueue
 from coded_kmeans.coordinator.maintenance.losses import find_lost_objects
 from coded_kmeans.coordinator.maintenance.validation import list_blocked_validations, plan_validations
-from coded_kmeans.coordinator.state.lifecycle import check_before_cutoff, end_stagings, read_progress
+from coded_kmeans.coordinator.state.lifecycle import (
+    check_before_cutoff,
+    end_stagings,
+    get_viewed_progress,
+    read_progress,
+)
 from coded_kmeans.coordinator.state.participants import select_participants
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.request_fences import RequestFence, read_job_fence
@@ -158,8 +163,8 @@ class UploadService:
         context, upload, encodings = self._context, request.upload, request.encodings
         loop = asyncio.get_running_loop()
         deadline = loop.time() + VERDICT_WAIT_SECONDS
+        progress = await read_progress(context, upload.job_id)
         while True:
-            progress = await read_progress(context, upload.job_id)
             seen_count = context.view.changed.count
             _check_verdict(progress, holder, request)
             manifest, staging = _find_upload(progress, holder, upload)
@@ -178,8 +183,11 @@ class UploadService:
                 async with self._queue.take_turn():
                     while not await self._submit_segments(staging, encodings, indexes):
                         pass
+                progress = await read_progress(context, upload.job_id)
             elif loop.time() < deadline:
                 await context.view.changed.wait(deadline - loop.time(), seen_count)
+                # The view is still later than the request, and its own loop keeps it current.
+                progress = await get_viewed_progress(context, upload.job_id)
             else:
                 return self._describe_validation(progress, staging)
 

@@ -175,6 +175,11 @@ async def read_current_job(context: Context, job_id: str) -> tuple[JobRecord, in
 async def read_progress(context: Context, job_id: str) -> JobProgress:
     """As `read_current_job`, with all of the job's records."""
     await context.view.refresh()
+    return await get_viewed_progress(context, job_id)
+
+
+async def get_viewed_progress(context: Context, job_id: str) -> JobProgress:
+    """As `read_progress`, but only as recent as the view."""
     if (progress := context.view.jobs.get(job_id)) and not is_past_cutoff(context, progress.job):
         return progress
     await read_current_job(context, job_id)
