@@ -31,7 +31,10 @@ from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask
 
 COPY_TIMEOUT_SECONDS = 2.0
+"""Without a further copy. A request that needs new generations would otherwise never finish on slow workers."""
 COPY_POLL_SECONDS = 0.05
+MAXIMUM_POLL_GAP_SECONDS = 2 * COPY_POLL_SECONDS
+"""A longer poll means that the coordinator was busy or paused, which says nothing about the workers."""
 
 EarlierUploads: TypeAlias = Literal["never", "if_closed", "always"]
 """When a read may omit unconfirmed changes of the uploads. No holder can withdraw those of a closed job."""
@@ -70,18 +73,21 @@ class Confirmation:
         self, scope: str, get_required_count: Callable[[], int]
     ) -> tuple[JobProgress | None, int]:
         """Return a state of `scope` that the view has had since the call, and its number of copies in each group."""
-        view, publisher, deadline = self._context.view, self._publisher, self._loop.time() + COPY_TIMEOUT_SECONDS
+        view, publisher, highest_count, idle_seconds = self._context.view, self._publisher, 0, 0.0
         progress, records = view.stored_jobs.get(scope), publisher.table.get_records(scope)
         while (count := publisher.count_copies(scope, records)) < self._context.cluster.group.quorum:
-            if count >= get_required_count() or self._loop.time() > deadline:
+            if count > highest_count:
+                highest_count, idle_seconds = count, 0.0
+            if count >= get_required_count() or idle_seconds > COPY_TIMEOUT_SECONDS:
                 break
-            workers = self._get_responsive_workers()
+            workers, poll_time = self._get_responsive_workers(), self._loop.time()
             publisher.publish_records(workers, [CLUSTER_SCOPE])
             if scope != CLUSTER_SCOPE:  # An absent spare stays trusted, so it must hold no unconfirmed change of a job.
                 workers &= ~build_mask(view.placement.spare_workers)
             publisher.publish_pending_records(workers, scope)
             await self._context.registry.changed.wait(COPY_POLL_SECONDS)
             await asyncio.sleep(COPY_POLL_SECONDS / 10)  # Batches the inventory changes of a large group.
+            idle_seconds += min(self._loop.time() - poll_time, MAXIMUM_POLL_GAP_SECONDS)
             # A record that is no longer listed has been superseded, for example a manifest by the seal.
             current = publisher.table.get_records(scope)
             if not publisher.list_pending_versions(scope, records) <= current.keys():
