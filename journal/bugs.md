@@ -305,6 +305,8 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [One hung disk stopped all repairs of its group](bugs/hung-disk-blocks-repair.md) |
 | fixed | [A mount that hangs defeated `--timeout` and SIGTERM](bugs/hung-mount-defeats-timeout.md) |
 | fixed | [A group was not repaired while a member was silent to its lease's owner](bugs/idle-lease-stays-with-silent-link.md) |
+| fixed | [A repair that ignored a healthy suspect could never locate a wrong share](bugs/ignored-suspect-hides-wrong-share.md) |
+| fixed | [On slow workers, no repetition of a seal could finish](bugs/slow-copies-never-confirm.md) |
 | fixed | [On congested uplinks, moves of a group's lease cancelled every preparation](bugs/lease-moves-cancel-preparations.md) |
 | fixed | [Under rotating pauses, an inconsistent upload delayed the seal of a small group](bugs/inconsistent-upload-delays-seal.md) |
 | fixed | [An interrupt during the renames left no result](bugs/interrupt-removes-earlier-result.md) |
@@ -379,6 +381,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 |---|---|
 | open | [Memory grows with the pages of a Parquet file](bugs/large-pages-grow-memory.md) |
 | open | [Large, nearly constant features among sentinels are refused as sums](bugs/timestamps-look-like-sums.md) |
+| fixed | [An upload timed out in the queue of a healthy coordinator](bugs/queued-upload-times-out.md) |
 | given up | [Repayments that equal the preceding purchases were refused as subtotals](bugs/card-repayment-is-refused.md) |
 | given up | [Memory grows with categorical ids](bugs/categorical-ids-grow-memory.md) |
 | given up | [A feature with only values such as `1` and `1.085` is refused](bugs/exchange-rate-is-refused.md) |

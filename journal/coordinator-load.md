@@ -60,6 +60,10 @@ The slowest `CommitUpload` of the last run took 22 s, and the median 1.6 s. I fo
 and a saturated event loop makes each take seconds. Submissions and acknowledgements are also serial, because each is conditional on the job's revision.
 That is the next limit. It would need one transaction for several uploads.
 
+## Fast workers
+
+The mocks now have engines, the workers' own delays of reports, audit copies, and runs that share a rate of bytes. Each group is a process.
+
 ## Not tried
 
 An etcd watch in place of polling, and one report per worker for all its attempts.

@@ -196,8 +196,12 @@ class GroupRepairer:
         first = next(iter(chosen.values()))
         return RepairTask(first.format.field is BINARY_FIELD, element_counts, targets, first.surplus_count)
 
-    def _find_senders(self, task: RepairTask, group: GroupParameters) -> tuple[set[int], set[int]]:
-        """Return the usable workers that hold every object, divided into senders and the hung or suspect others."""
+    def _find_senders(self, task: RepairTask, group: GroupParameters, failed_count: int) -> tuple[set[int], set[int]]:
+        """Return the usable workers that hold every object, divided into senders and the hung or suspect others.
+
+        Without the suspects, too few may remain to locate a wrong share. So after `failed_count` failed checks, the
+        attempts ignore all suspects, none, and each one alone in turn.
+        """
         context = self._context
         senders = {
             index
@@ -207,9 +211,12 @@ class GroupRepairer:
         hung = {index for index in senders if context.registry.links[index].heartbeat.write_error == HUNG_MESSAGE}
         if not all(self._can_repair(name, group, len(senders - hung)) for name in task.element_counts):
             hung.clear()
-        ignored = hung | (senders & context.suspects.suspect_workers)
-        if len(senders - ignored) < group.checked_sender_count:
-            ignored = hung
+        suspects = (senders - hung) & context.suspects.suspect_workers
+        choices = [suspects]
+        if len(senders - hung - suspects) < group.decoding_count:
+            choices += [set(), *({index} for index in sorted(suspects) if len(suspects) > 1)]
+        choices = [each for each in choices if len(senders - hung - each) >= group.checked_sender_count] or [set()]
+        ignored = hung | choices[failed_count % len(choices)]
         return senders - ignored, ignored
 
     def _list_awaited_senders(self, task: RepairTask, group: GroupParameters, senders: set[int]) -> tuple[int, ...]:
@@ -255,7 +262,7 @@ class GroupRepairer:
         group, is_validated = context.cluster.get_group(task.surplus_count), task.surplus_count > 0 and not validation
         if (policy := repair.policy) is None or policy.is_validated != is_validated:
             policy = self._faults.create_policy(group, is_validation=bool(validation))
-        senders, ignored_senders = self._find_senders(task, group)
+        senders, ignored_senders = self._find_senders(task, group, policy.inconsistent_count)
         if validation and len(senders - policy.self_reporting_workers) > group.degree:
             ignored_senders |= senders & policy.self_reporting_workers  # The commitment checks D + 1 other senders.
             senders -= ignored_senders
