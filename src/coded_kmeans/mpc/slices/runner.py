@@ -315,6 +315,7 @@ class _Runner:
                 self._deal_answers, run_id, step, exchange, leader.get_replies(step), seeded_positions
             )
             hops = leader.advance(await session.channel.compute(deal, 0), seeded_positions)
+            del deal  # It refers to the step's replies.
             has_quorum.clear()
             while hops:
                 self._send_frames(run_id, hops.pop())
