@@ -10,6 +10,7 @@ from coded_kmeans.circuits.arithmetic import compare_words, subtract_words
 from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder
 from coded_kmeans.circuits.library import build_conversion_circuit, build_division_circuit, build_one_or_two_circuit
 from coded_kmeans.circuits.schedule import compile_circuit
+from coded_kmeans.circuits.shallow_division import MAXIMUM_DIGIT_BITS
 from coded_kmeans.circuits.tournament import build_argmin_circuit, plan_tournament
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
@@ -76,15 +77,16 @@ def test_argmin_of_scores_that_are_equal_or_differ_in_few_bits(score_count, scor
 
 def check_division(numerators, divisors, fallbacks, bit_count, quotient_bits, minimum_divisor=1, flag_divisor=4):
     """The flag is the bit above the quotient's."""
-    circuit = build_division_circuit(bit_count, quotient_bits, minimum_divisor, flag_divisor, flag_divisor)
-    (results,) = evaluate_circuit(circuit, [numerators, divisors, fallbacks], bit_count, quotient_bits + 1)
     expected = numerators // np.maximum(divisors, 1) + ((divisors < flag_divisor) << quotient_bits)
-    np.testing.assert_array_equal(results, np.where(divisors >= minimum_divisor, expected, fallbacks))
+    for digit_bits in range(1, MAXIMUM_DIGIT_BITS + 1):
+        circuit = build_division_circuit(bit_count, quotient_bits, digit_bits, minimum_divisor, *[flag_divisor] * 2)
+        (results,) = evaluate_circuit(circuit, [numerators, divisors, fallbacks], bit_count, quotient_bits + 1)
+        np.testing.assert_array_equal(results, np.where(divisors >= minimum_divisor, expected, fallbacks))
 
 
 def test_any_higher_bit_of_the_fallback_selects_the_other_flag_divisor():
     divisors, fallbacks = np.indices((16, 128)).reshape(2, -1)
-    (results,) = evaluate_circuit(build_division_circuit(7, 3, 2, 5, 11), [divisors, divisors, fallbacks], 7, 4)
+    (results,) = evaluate_circuit(build_division_circuit(7, 3, 1, 2, 5, 11), [divisors, divisors, fallbacks], 7, 4)
     flags = divisors < np.where(fallbacks < 16, 5, 11)
     np.testing.assert_array_equal(results, np.where(divisors < 2, fallbacks % 16, 1 + 8 * flags))
 

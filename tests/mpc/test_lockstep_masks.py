@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given, settings, strategies
 
 from coded_kmeans.circuits.masked_subtraction import build_masked_subtraction_circuit
-from coded_kmeans.circuits.shallow_division import build_shallow_division_circuit
+from coded_kmeans.circuits.shallow_division import MAXIMUM_DIGIT_BITS, build_shallow_division_circuit
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_BITS, PRIME_FIELD
@@ -92,9 +92,10 @@ def test_subtraction_of_all_small_words(bit_count):
 
 
 @pytest.mark.parametrize(("divisor_bits", "quotient_bits"), list(itertools.product([1, 2, 5], [1, 2, 5, 6])))
-def test_division_of_all_small_operands(divisor_bits, quotient_bits):
+@pytest.mark.parametrize("digit_bits", range(1, MAXIMUM_DIGIT_BITS + 1))
+def test_division_of_all_small_operands(divisor_bits, quotient_bits, digit_bits):
     operands = [(n, d) for d in range(1 << divisor_bits) for n in range(max(d, 1) << quotient_bits)]
     (numerators, divisors), bit_count = np.array(operands).T, divisor_bits + quotient_bits
-    circuit = build_shallow_division_circuit(bit_count, quotient_bits)
+    circuit = build_shallow_division_circuit(bit_count, quotient_bits, digit_bits)
     (quotients,) = evaluate_circuit(circuit, [numerators, divisors], bit_count, quotient_bits)
     np.testing.assert_array_equal(quotients, np.where(divisors, numerators // divisors.clip(1), 2**quotient_bits - 1))

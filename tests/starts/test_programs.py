@@ -8,7 +8,6 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from coded_kmeans.api.tasks import OrderTask, SeedTask
-from coded_kmeans.circuits.shallow_conversion import build_shallow_conversion_circuit
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.lagrange import get_code
@@ -16,9 +15,10 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.lloyd.seeding import plan, reference
 from coded_kmeans.lloyd.seeding.comparison import decompose_values
+from coded_kmeans.mpc.conversion.shallow_adders import add_coordinates
+from coded_kmeans.mpc.runtime.program import compute
 from coded_kmeans.planning import seeding
 from coded_kmeans.planning.programs import build_program
-from tests.circuits.test_circuits import evaluate_circuit
 from tests.starts.support import (
     create_job,
     create_reference,
@@ -28,6 +28,7 @@ from tests.starts.support import (
     run_seeding,
     set_seeding_version,
 )
+from tests.support.circuits import evaluate_bits
 from tests.support.protocol import ALL_FAULTS, NO_FAULTS, Faults, Network, stop_first_pivot_owners
 from tests.support.tasks import TaskRunner
 
@@ -223,14 +224,24 @@ def test_shallow_adders_at_every_code_distance(privacy_threshold, bit_count, fir
 
 
 def test_shallow_adders_of_the_consortiums_code():
-    code = get_conversion_code(CONSORTIUM_GROUP, is_prime=True)
+    """The circuits run in plaintext, on each of three workers."""
+    code, depths = get_conversion_code(CONSORTIUM_GROUP, is_prime=True), []
     coordinates = np.random.default_rng(0).integers(2**58, size=(code.length, 200))
     coordinates[:, 0], coordinates[:, 1] = 0, 2**58 - 1
-    circuit = build_shallow_conversion_circuit(code, 54, first_bit=0)
-    assert circuit.depth == 12
-    np.testing.assert_array_equal(
-        evaluate_circuit(circuit, coordinates, 58, 54), code.generator @ coordinates % 2**58 >> 4
-    )
+
+    def evaluate_plaintext(circuit, inputs):
+        def evaluate(bits):
+            return evaluate_bits(circuit, bits).astype(np.uint8)
+
+        depths.append(circuit.depth)
+        return compute(evaluate, inputs, shape=(len(circuit.outputs), inputs.shape[-1]))
+
+    bits = (coordinates[:, None] >> np.arange(58)[:, None] & 1).astype(np.uint8)
+    network = Network(GroupParameters(3, 1, 0))
+    sums = network.run_function(lambda each: add_coordinates(code, each, 0, evaluate_plaintext), [bits] * 3)[0]
+    values = (sums.astype(np.int64) << np.arange(54)[:, None]).sum(axis=0).reshape(-1, 200)
+    np.testing.assert_array_equal(values, code.generator @ coordinates % 2**58 >> 4)
+    assert sum(depths) == network.group.size * 12
 
 
 def test_rounds_at_the_consortiums_size_fit_half_of_five_minutes():

@@ -34,20 +34,56 @@ def subtract_serially(builder: CircuitBuilder, left: Word, right: Word) -> tuple
     return difference, borrow
 
 
-def subtract_words(builder: CircuitBuilder, left: Word, right: Word) -> tuple[Word, Wire]:
-    """Return the difference and whether `left >= right`, in logarithmic depth (Sklansky's parallel prefix adder)."""
-    differs = list(map(builder.add_xor, left, right))
-    # Whether the bits of a span generate a borrow, and whether they pass one on.
-    generates = list(map(builder.add_and, differs, right))
-    propagates = list(map(builder.add_not, differs))
-    for level in range((len(left) - 1).bit_length()):
-        for index in range(len(left)):
+def add_carry_save(builder: CircuitBuilder, *words: Word) -> tuple[Word, Word]:
+    """Return two words with the sum of the three `words`, without its last carry, at depth 1."""
+    sums, carries = [], [ZERO]
+    for first, second, third in zip(*words, strict=True):
+        differs = builder.add_xor(first, third)
+        sums.append(builder.add_xor(differs, second))
+        carries.append(builder.add_xor(third, builder.add_and(differs, builder.add_xor(second, third))))
+    return sums, carries[:-1]
+
+
+class BorrowSpans:
+    """The borrows of a subtraction, by Sklansky's parallel prefix network.
+
+    A span of bits has a flag, whether both words are equal in it, and the subtrahend's bit at its highest difference.
+    That bit is arbitrary in an equal span, so single bits need no gate, and `2**d - 1` bits have depth d.
+    """
+
+    def __init__(self, builder: CircuitBuilder, differs: Word, subtrahend: Word) -> None:
+        # Span 0 differs and has no borrow. Span i starts as bit i - 1, and ends as all bits below i.
+        self._builder, self._is_equal = builder, [ZERO, *map(builder.add_not, differs)]
+        self.borrows = [ZERO, *subtrahend]
+        self.level_count = len(differs).bit_length()
+
+    def list_factors(self, index: int, level: int) -> tuple[Wire, Wire]:
+        """Return the two wires whose AND `level` adds to the borrow of span `index`."""
+        if not index >> level & 1:
+            return ZERO, ZERO
+        lower_borrow = self.borrows[(index >> level << level) - 1]
+        return self._is_equal[index], self._builder.add_xor(self.borrows[index], lower_borrow)
+
+    def merge_spans(self, level_count: int) -> None:
+        """Run the first `level_count` levels."""
+        builder, is_equal, borrows = self._builder, self._is_equal, self.borrows
+        for level, index in itertools.product(range(level_count), range(len(borrows))):
             if index >> level & 1:
-                lower = (index >> level << level) - 1
-                passed = builder.add_and(propagates[index], generates[lower])
-                generates[index] = builder.add_xor(generates[index], passed)
-                propagates[index] = builder.add_and(propagates[index], propagates[lower])
-    return list(map(builder.add_xor, differs, [ZERO, *generates])), builder.add_not(generates[-1])
+                borrows[index] = builder.add_xor(borrows[index], builder.add_and(*self.list_factors(index, level)))
+                is_equal[index] = builder.add_and(is_equal[index], is_equal[(index >> level << level) - 1])
+
+
+def subtract_words(builder: CircuitBuilder, left: Word, right: Word) -> tuple[Word, Wire]:
+    """Return the difference and whether `left >= right`, at the depth `len(left).bit_length()`."""
+    differs = list(map(builder.add_xor, left, right))
+    spans = BorrowSpans(builder, differs, right)
+    spans.merge_spans(spans.level_count)
+    return list(map(builder.add_xor, differs, spans.borrows)), builder.add_not(spans.borrows[-1])
+
+
+def add_words_in_parallel(builder: CircuitBuilder, left: Word, right: Word) -> Word:
+    """As `add_words`, at the cost and the depth of `subtract_words`."""
+    return list(map(builder.add_not, subtract_words(builder, list(map(builder.add_not, left)), right)[0]))
 
 
 def list_run_lengths(bit_count: int, first_length: int) -> list[int]:

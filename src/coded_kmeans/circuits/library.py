@@ -2,15 +2,10 @@
 
 import functools
 
-from coded_kmeans.circuits.arithmetic import (
-    add_words,
-    compare_words,
-    is_word_zero,
-    select_word,
-    subtract_words,
-)
+from coded_kmeans.circuits.arithmetic import add_words, compare_words, is_word_zero, select_word
 from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder, Wire, Word
 from coded_kmeans.circuits.schedule import Circuit, compile_circuit
+from coded_kmeans.circuits.shallow_division import divide_words
 from coded_kmeans.coding.conversion_code import ConversionCode
 
 
@@ -48,9 +43,14 @@ def build_first_nonzero_circuit(word_count: int, bit_count: int) -> Circuit:
 
 @functools.lru_cache(8)
 def build_division_circuit(
-    bit_count: int, quotient_bits: int, minimum_divisor: int, flag_divisor: int, marked_flag_divisor: int
+    bit_count: int,
+    quotient_bits: int,
+    digit_bits: int,
+    minimum_divisor: int,
+    flag_divisor: int,
+    marked_flag_divisor: int,
 ) -> Circuit:
-    """Return `numerator // divisor`, or `fallback` if the divisor is below `minimum_divisor`, by restoring division.
+    """Return `numerator // divisor`, or `fallback` if the divisor is below `minimum_divisor`, by `divide_words`.
 
     One more output is a flag: whether the divisor is below `flag_divisor`, or that bit of `fallback`. If a higher
     bit of `fallback` is set, `marked_flag_divisor` replaces `flag_divisor`.
@@ -58,17 +58,11 @@ def build_division_circuit(
     """
     builder = CircuitBuilder(3 * bit_count)
     numerator, divisor, fallback = builder.split_inputs(bit_count)
-    remainder = numerator[quotient_bits:]
-    divisor = [*divisor[: len(remainder)], ZERO]
-    quotient: list[int] = []
-    for bit in reversed(numerator[:quotient_bits]):
-        shifted = [bit, *remainder]
-        difference, fits = subtract_words(builder, shifted, divisor)
-        remainder = select_word(builder, fits, difference, shifted)[:-1]
-        quotient.insert(0, fits)
+    quotient, width = divide_words(builder, numerator, divisor, quotient_bits, digit_bits), bit_count - quotient_bits
+    divisor = [*divisor[:width], ZERO]
 
     def is_divisor_below(limit: int) -> Wire:
-        limit = min(limit, 1 << len(remainder))
+        limit = min(limit, 1 << width)
         return compare_words(builder, [ONE if limit >> index & 1 else ZERO for index in range(len(divisor))], divisor)
 
     flag: Word = [is_divisor_below(flag_divisor)]

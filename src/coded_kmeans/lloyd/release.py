@@ -11,7 +11,7 @@ import msgspec
 from coded_kmeans.circuits.library import build_one_or_two_circuit
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.lloyd.parameters import DEFAULT_MINIMUM_RELEASE_SIZE, JobParameters
-from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
+from coded_kmeans.mpc.conversion.to_binary import convert_with_shallow_adders
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
 from coded_kmeans.mpc.primitives.reshare import reshare
@@ -88,7 +88,7 @@ def count_dominant_holders(counts: Sharing, holder_counts: Sharing, row_count: i
     stay shared (leak).
     """
     bit_count = row_count.bit_length() + 1
-    bits = convert_to_binary(pad_rows(counts - holder_counts, LANE_COUNT), bit_count)
+    bits = convert_with_shallow_adders(pad_rows(counts - holder_counts, LANE_COUNT), bit_count)
     counts.program.stage = "release"
     is_dominant = convert_to_prime(evaluate_circuit(build_one_or_two_circuit(bit_count), bits))
     return is_dominant[0, : holder_counts.size].reshape(*holder_counts.shape).sum(axis=1)[:, None]

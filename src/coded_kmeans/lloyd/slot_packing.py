@@ -16,7 +16,7 @@ from coded_kmeans.mpc.masks.slicing import plan_slices
 from coded_kmeans.mpc.primitives.recomputation import join_copies
 from coded_kmeans.mpc.primitives.sources import encode_public
 from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, pad_rows
-from coded_kmeans.mpc.slices.primitives import reshare_bits
+from coded_kmeans.mpc.slices.primitives import get_depth_price, reshare_bits
 from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.mpc.slices.runner import run_slices
 
@@ -50,9 +50,11 @@ def evaluate_in_slices(
     batch, word_count, unit_count = copies[0].program, len(copies[0]), copies[0].shape[1] // LANE_COUNT
     slicing = plan_slices(batch.group, bit_count, unit_count, word_count)
     program = SliceProgram(batch, len(copies) * slicing.slice_count, len(copies))
-    bits = convert_in_slices(
-        program, join_copies(copies, slicing.slice_count * slicing.item_count * LANE_COUNT), slicing
-    )
+    values = join_copies(copies, slicing.slice_count * slicing.item_count * LANE_COUNT)
+    # Shallow adders save about one level per bit, for about one further gate per bit and addition.
+    code, width = slicing.mask_format.get_code(batch.group), slicing.mask_format.coordinate_unit_count
+    is_shallow = code.period == 1 and code.addition_count <= get_depth_price(width)
+    bits = convert_in_slices(program, values, slicing, is_shallow)
     program.stage = stage
     (outputs,) = run_slices(program, [reshare_bits(compute_bits(bits.swap_axes(0, 1)))])
     outputs = outputs.swap_axes(0, 1).reshape(outputs.shape[1], len(copies), -1)[..., :unit_count]

@@ -8,6 +8,7 @@ import functools
 import numpy as np
 
 from coded_kmeans.circuits.library import build_division_circuit
+from coded_kmeans.circuits.shallow_division import choose_digit_bits
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.release import ReleaseRule, count_dominant_holders
@@ -17,7 +18,7 @@ from coded_kmeans.mpc.primitives.recomputation import unstack_copies
 from coded_kmeans.mpc.primitives.reshare import reshare_slot_sum
 from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate, rearrange
 from coded_kmeans.mpc.runtime.session import ProtocolError
-from coded_kmeans.mpc.slices.primitives import evaluate_circuit
+from coded_kmeans.mpc.slices.primitives import evaluate_circuit, get_depth_price
 
 
 def recompose_bits(bits: Sharing) -> Sharing:
@@ -77,8 +78,13 @@ def update_centers(
     indicators = encode_slot_indicators(program)
     packed = [pack_slots(copy, indicators) for copy in zip(*map(unstack_copies, operands), strict=True)]
     sizes = parameters.minimum_cluster_size, rule.minimum_size, rule.unconditional_size
-    circuit = build_division_circuit(bit_count, precision_bits, *(2 * size for size in sizes))
-    bits = evaluate_in_slices(functools.partial(evaluate_circuit, circuit), bit_count, packed, "division")
+
+    def divide_operands(words: Sharing) -> Sharing:
+        digit_bits = choose_digit_bits(bit_count, precision_bits, get_depth_price(words.shape[-1]))
+        circuit = build_division_circuit(bit_count, precision_bits, digit_bits, *(2 * size for size in sizes))
+        return evaluate_circuit(circuit, words)
+
+    bits = evaluate_in_slices(divide_operands, bit_count, packed, "division")
     results = concatenate([recompose_bits(bits[:-1])[None], bits[-1:]])
     selected = select_slots(results, indicators, len(packed), centers.size // len(packed)).reshape(2, *centers.shape)
     unpacked = reshare_slot_sum(concatenate([selected[0], selected[1, :, :1]], axis=1))

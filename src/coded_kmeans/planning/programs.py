@@ -39,7 +39,7 @@ from coded_kmeans.circuits.library import (
 )
 from coded_kmeans.circuits.masked_subtraction import build_masked_subtraction_circuit
 from coded_kmeans.circuits.rates import build_rate_circuit
-from coded_kmeans.circuits.shallow_conversion import build_shallow_conversion_circuit
+from coded_kmeans.circuits.shallow_conversion import build_carry_save_circuit, build_parallel_adder_circuit
 from coded_kmeans.circuits.shallow_division import build_shallow_division_circuit
 from coded_kmeans.circuits.simon import build_simon_circuit
 from coded_kmeans.circuits.tournament import build_argmin_circuit, build_masked_argmin_circuit
@@ -250,7 +250,8 @@ def clear_caches() -> None:
         get_conversion_code,
         get_rotation_code,
         build_conversion_circuit,
-        build_shallow_conversion_circuit,
+        build_carry_save_circuit,
+        build_parallel_adder_circuit,
         build_argmin_circuit,
         build_masked_argmin_circuit,
         build_sign_circuit,

@@ -7,12 +7,10 @@ import functools
 
 import numpy as np
 
-from coded_kmeans.circuits.shallow_conversion import build_shallow_conversion_circuit
-from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.coding.rmfe import ONES
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
+from coded_kmeans.mpc.conversion.to_binary import convert_with_shallow_adders
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.masks.lockstep import get_mask_pool
 from coded_kmeans.mpc.primitives.evaluator import reembed_slots
@@ -26,9 +24,7 @@ def decompose_in_binary(values: Sharing, bit_count: int, first_bit: int = 0) -> 
     units, pool = pad_rows(values, LANE_COUNT), get_mask_pool(values.program)
     if pool and pool.covers_values(len(units), bit_count):
         return reshare(pool.decompose_units(units, bit_count, first_bit), reembed_slots)
-    code = get_conversion_code(values.program.group, is_prime=True)
-    build_circuit = functools.partial(build_shallow_conversion_circuit, first_bit=first_bit)
-    return convert_to_binary(units, bit_count, code, build_circuit)
+    return convert_with_shallow_adders(units, bit_count, first_bit)
 
 
 def convert_bits(bits: Sharing) -> Sharing:

@@ -198,7 +198,7 @@ def _divide_and_reflect(numerators: Sharing, counts: Sharing, plan: SeedingPlan)
     shifted = numerators + divisors * (8 << value_bits) + counts * (plan.offset_divisor // 2)
     operands = concatenate([shifted[None], _broadcast_values(divisors, 1, *shifted.shape)]).reshape(2, -1)
     words, program.stage = decompose_words(operands, bit_count), "division"
-    bits = evaluate_circuit(build_shallow_division_circuit(bit_count, value_bits + 4), words)
+    bits = evaluate_circuit(build_shallow_division_circuit(bit_count, value_bits + 4, 2), words)
     reflected = convert_bits(bits[:value_bits] + bits[value_bits])
     return recompose_bits(reflected)[: shifted.size].reshape(*shifted.shape)
 

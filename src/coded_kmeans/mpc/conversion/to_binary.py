@@ -9,13 +9,11 @@ In binary, a code negates a word by NOT, which is the exact negation of a 61-bit
 partial sum is too high by a public amount, which is subtracted from the value beforehand.
 """
 
-from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
 
 from coded_kmeans.circuits.library import build_conversion_circuit
-from coded_kmeans.circuits.schedule import Circuit
 from coded_kmeans.coding.conversion_code import ConversionCode, get_conversion_code
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.coding.rmfe import EMBED
@@ -25,6 +23,7 @@ from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_BITS, PRIME_FIELD, pack_lanes
 from coded_kmeans.mpc.conversion.coordinates import exchange_coordinates
 from coded_kmeans.mpc.conversion.owners import Direction
+from coded_kmeans.mpc.conversion.shallow_adders import add_coordinates
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
 from coded_kmeans.mpc.runtime.program import Sharing, rearrange
 
@@ -71,29 +70,28 @@ def create_scaling_direction(group: GroupParameters, code: ConversionCode, bit_c
     return replace(create_binary_direction(group, bit_count + group.guard_bits), prepare_rows=scale_rows)
 
 
-def convert_to_binary(
-    values: Sharing,
-    bit_count: int,
-    code: ConversionCode | None = None,
-    build_circuit: Callable[[ConversionCode, int], Circuit] | None = None,
-) -> Sharing:
+def _exchange_words(values: Sharing, bit_count: int, code: ConversionCode) -> Sharing:
+    program = values.program
+    program.stage = "open to binary"
+    coordinates = exchange_coordinates(values, code, create_scaling_direction(program.group, code, bit_count))
+    program.stage = "adders"
+    return coordinates
+
+
+def convert_to_binary(values: Sharing, bit_count: int, code: ConversionCode | None = None) -> Sharing:
     """Return degree-D bits[bit, unit], lowest first, of F_p values[unit, lane] of at most the product degree.
 
     The result is exact for values below `2**bit_count - 1`. The conversion is private for all values, if `code` has
-    a distance above T over F_p (leak). By default `choose_code` picks it. `build_circuit` may replace the
-    ripple adders, and omit bits.
+    a distance above T over F_p (leak). By default `choose_code` picks it.
     """
-    program, group = values.program, values.program.group
-    code = code or choose_code(group, len(values), bit_count)
-    direction = create_scaling_direction(group, code, bit_count)
-    circuit = (build_circuit or build_conversion_circuit)(code, bit_count)
-    output_bits = len(circuit.outputs) // len(code.pivots)
+    code = code or choose_code(values.program.group, len(values), bit_count)
+    coordinates = _exchange_words(values, bit_count, code)
+    sums = evaluate_circuit(build_conversion_circuit(code, bit_count).order_outputs_by_bit(bit_count), coordinates)
+    return rearrange(lambda shares: shares.reshape(bit_count, -1)[:, : len(values)], sums)
 
-    def arrange_bits(sums: Array) -> Array:
-        return sums.reshape(output_bits, -1)[:, : len(values)]
 
-    program.stage = "open to binary"
-    coordinates = exchange_coordinates(values, code, direction)
-    program.stage = "adders"
-    sums = evaluate_circuit(circuit.order_outputs_by_bit(output_bits), coordinates)
-    return rearrange(arrange_bits, sums)
+def convert_with_shallow_adders(values: Sharing, bit_count: int, first_bit: int = 0) -> Sharing:
+    """As `convert_to_binary`, in fewer hops and with more traffic. Return only the bits from `first_bit` up."""
+    code = get_conversion_code(values.program.group, is_prime=True)
+    coordinates = _exchange_words(values, bit_count, code)
+    return add_coordinates(code, coordinates, first_bit, evaluate_circuit)[:, : len(values)]

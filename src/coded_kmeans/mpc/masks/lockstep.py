@@ -20,7 +20,6 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 
 from coded_kmeans.circuits.masked_subtraction import build_masked_subtraction_circuit
-from coded_kmeans.circuits.shallow_conversion import build_shallow_conversion_circuit
 from coded_kmeans.coding.conversion_code import ConversionCode, get_conversion_code
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.coding.rmfe import ONES
@@ -28,6 +27,7 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array, Field
 from coded_kmeans.fields.prime import PRIME_BITS, PRIME_FIELD
 from coded_kmeans.mpc.conversion.owners import MAXIMUM_DEALING_BYTES, Direction
+from coded_kmeans.mpc.conversion.shallow_adders import add_coordinates
 from coded_kmeans.mpc.conversion.to_binary import create_binary_direction
 from coded_kmeans.mpc.conversion.to_prime import add_coordinate_bits, create_prime_direction
 from coded_kmeans.mpc.masks.coordinates import MaskCoordinates, SourceShares
@@ -77,8 +77,8 @@ def compute_value_masks(program: Program, unit_count: int, bit_count: int) -> tu
     group, code, word_bits = program.group, get_conversion_code(program.group, is_prime=True), bit_count + 1
     direction = replace(create_binary_direction(group, word_bits + group.guard_bits), source_degree=group.degree)
     masks, coordinates = _deal_coordinates(program, PRIME_FIELD, direction, code, unit_count, LANE_COUNT)
-    circuit, program.stage = build_shallow_conversion_circuit(code, word_bits, 0), "adders"
-    return masks, evaluate_circuit(circuit.order_outputs_by_bit(word_bits), coordinates).reshape(word_bits, -1)
+    program.stage = "adders"
+    return masks, add_coordinates(code, coordinates, 0, evaluate_circuit)
 
 
 def compute_bit_masks(program: Program, unit_count: int) -> tuple[Sharing, Sharing]:
