@@ -14,6 +14,7 @@ from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.masks.direct import convert_in_slices
 from coded_kmeans.mpc.masks.slicing import plan_slices
 from coded_kmeans.mpc.primitives.recomputation import join_copies
+from coded_kmeans.mpc.primitives.reshare import reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_public
 from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, pad_rows
 from coded_kmeans.mpc.slices.primitives import get_depth_price, reshare_bits
@@ -38,6 +39,17 @@ def select_slots(packed: Sharing, indicators: Sharing, copy_count: int, value_co
     The other slots of each value are multiplied by zero (leak).
     """
     return (packed[..., None] * indicators).reshape(len(packed), copy_count, -1)[..., :value_count]
+
+
+def pack_rows(values: Sharing, indicators: Sharing) -> Sharing:
+    """Return packed[row, column], with L consecutive rows of values[row, column] in the slots, padded with zeros."""
+    rows = pad_rows(values, len(indicators) * values.shape[1]).reshape(-1, len(indicators), values.shape[1])
+    return (rows * indicators[:, None]).sum(axis=1)
+
+
+def unpack_rows(packed: Sharing, indicators: Sharing, row_count: int) -> Sharing:
+    """Invert `pack_rows` for a sharing of degree D, in one reshare."""
+    return reshare_slot_sum(select_slots(packed.swap_axes(0, 1), indicators, 1, row_count)[:, 0].swap_axes(0, 1))
 
 
 def evaluate_in_slices(

@@ -27,7 +27,7 @@ from coded_kmeans.lloyd.outcomes import select_clustered_columns
 from coded_kmeans.lloyd.release import build_release
 from coded_kmeans.lloyd.seeding.comparison import clamp_coordinates
 from coded_kmeans.lloyd.seeding.order import compare_pairs, sort_samples
-from coded_kmeans.lloyd.seeding.perturbation import compute_large_cluster_amplitudes, perturb_points
+from coded_kmeans.lloyd.seeding.perturbation import SourceClusters, perturb_points
 from coded_kmeans.lloyd.seeding.plan import SeedingPlan
 from coded_kmeans.lloyd.seeding.reseeding import (
     ReseedingState,
@@ -40,11 +40,11 @@ from coded_kmeans.lloyd.seeding.reseeding import (
 )
 from coded_kmeans.lloyd.seeding.rounds import (
     SeedingState,
-    choose_center,
     create_initial_state,
     derive_draws,
     get_sample_format,
     get_state_format,
+    iterate_rounds,
 )
 from coded_kmeans.lloyd.seeding.sample import extract_rows, pack_sample, select_columns
 from coded_kmeans.mpc.masks.lockstep import add_with_masks
@@ -114,10 +114,12 @@ def choose_pack_column_count(layout: ShareLayout, plan: SeedingPlan, batch_block
 
 
 def _count_perturbation_scores(layout: ShareLayout, plan: SeedingPlan) -> int:
-    """Return the size of one center's perturbation. Only the comparisons with the sample use all slots."""
+    """Return the size of one center's perturbation. All but the comparisons with the sample have a center per slot."""
     parameters, column_count = plan.parameters, get_sample_format(layout.group, plan).shape[1]
-    comparison_count = 3 * column_count + parameters.cluster_count + 2 * len(plan.list_roots())
-    return SCORES_PER_TRIAL_ROW // 2 * comparison_count + SCORES_PER_CENTER_VALUE * parameters.feature_count
+    packed_count = SCORES_PER_TRIAL_ROW // 2 * (parameters.cluster_count + 7 * len(plan.list_roots()))
+    packed_count += SCORES_PER_CENTER_VALUE * parameters.feature_count
+    unpacked_count = SCORES_PER_TRIAL_ROW // 2 * 3 * column_count + parameters.feature_count
+    return unpacked_count + -(-packed_count // layout.group.slot_count)
 
 
 def choose_perturbed_center_count(layout: ShareLayout, plan: SeedingPlan, batch_block_limit: int) -> int:
@@ -211,8 +213,7 @@ def _add_rounds(program: Program, task: SeedTask) -> dict[ObjectKind, Sharing]:
     state = _read_state(sample, task.state, plan, rounds.start) if task.state else create_initial_state(program, plan)
     incumbent = _read_state(sample, task.incumbent, plan, rounds.stop) if task.incumbent else None
     draws = derive_draws(sample, plan, rounds)[:, task.first_trial : task.end_trial]
-    for index in range(len(rounds)):
-        state = choose_center(sample, state, draws[index], plan, incumbent)
+    *_, state = iterate_rounds(sample, state, draws, plan, incumbent)
     if task.end_trial or rounds.stop < task.parameters.cluster_count or task.parameters.seeding_version > 1:
         return {"seeding": concatenate(state)}
     return {"centers": state.centers * (1 << plan.dropped_bits)}
@@ -223,11 +224,12 @@ def _add_perturbation(program: Program, task: PerturbTask) -> dict[ObjectKind, S
     plan, cluster_count = SeedingPlan(parameters, task.sample_row_count), parameters.cluster_count
     sample = program.read_objects(task.sample, *get_sample_format(program.group, plan))
     state = _read_state(sample, task.state, plan, cluster_count + indexes.start)
-    amplitudes = None
+    source = None
     if task.counts is not None:
-        counts = _read_source_counts(program, task)[indexes.start : indexes.stop]
-        amplitudes = compute_large_cluster_amplitudes(counts, task.large_cluster_size, plan)
-    perturbed = perturb_points(sample, state, indexes, plan, task.job_row_count, task.release is not None, amplitudes)
+        source = SourceClusters(
+            _read_source_counts(program, task)[indexes.start : indexes.stop], task.large_cluster_size
+        )
+    perturbed = perturb_points(sample, state, indexes, plan, task.job_row_count, task.release is not None, source)
     state = state._replace(centers=concatenate([state.centers, perturbed.reshape(-1)]))
     if indexes.stop < cluster_count:
         return {"seeding": concatenate(state)}

@@ -9,7 +9,8 @@
 | `reseeding` | On shares: further rounds, which replace the empty centers of a warm start |
 | `perturbation` | On shares: the step from the chosen rows to centers that determine no row |
 | `comparison` | On shares: comparisons and bit decompositions in few hops |
+| `minimum` | On shares: the first minimum of several values |
 | `reference` | The same result from plaintext rows |
 
-The programs open nothing but masked checks. The positions of the sampled rows are public; the chosen ones are not.
+The programs open only masked values. The positions of the sampled rows are public; the chosen ones are not.
 """

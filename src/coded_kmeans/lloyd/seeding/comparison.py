@@ -14,23 +14,34 @@ from coded_kmeans.mpc.conversion.to_binary import convert_with_shallow_adders
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.masks.lockstep import get_mask_pool
 from coded_kmeans.mpc.primitives.evaluator import reembed_slots
-from coded_kmeans.mpc.primitives.reshare import reshare
+from coded_kmeans.mpc.primitives.reshare import reduce_degree, reshare
 from coded_kmeans.mpc.primitives.sources import encode_constant, generate_constants
 from coded_kmeans.mpc.runtime.program import Sharing, concatenate, pad_rows
 
 
+def _decompose_units(units: Sharing, bit_count: int, first_bit: int) -> Sharing:
+    """Return bits[bit, unit] of units[unit, lane]: embedded bits of degree D, or products that map to them."""
+    pool = get_mask_pool(units.program)
+    if pool and pool.covers_values(len(units), bit_count):
+        return pool.decompose_units(units, bit_count, first_bit)
+    return convert_with_shallow_adders(units, bit_count, first_bit)
+
+
+def _convert_to_products(bits: Sharing) -> Sharing:
+    """Return the F_p bits[..., unit * lane] of a result of `_decompose_units`, at up to the product degree."""
+    if pool := get_mask_pool(bits.program):
+        return pool.convert_products(bits if bits.degree > bits.program.group.degree else bits * ONES)
+    return convert_to_prime(bits)
+
+
 def decompose_in_binary(values: Sharing, bit_count: int, first_bit: int = 0) -> Sharing:
     """Return the embedded bits[bit, unit] from `first_bit` up of the flat `values`, each below `2**bit_count - 1`."""
-    units, pool = pad_rows(values, LANE_COUNT), get_mask_pool(values.program)
-    if pool and pool.covers_values(len(units), bit_count):
-        return reshare(pool.decompose_units(units, bit_count, first_bit), reembed_slots)
-    return convert_with_shallow_adders(units, bit_count, first_bit)
+    return reduce_degree(_decompose_units(pad_rows(values, LANE_COUNT), bit_count, first_bit), reembed_slots)
 
 
 def convert_bits(bits: Sharing) -> Sharing:
     """As `convert_to_prime`."""
-    pool = get_mask_pool(bits.program)
-    return pool.convert_products(bits * ONES) if pool else convert_to_prime(bits)
+    return reduce_degree(_convert_to_products(bits))
 
 
 def decompose_words(words: Sharing, bit_count: int) -> Sharing:
@@ -42,22 +53,29 @@ def decompose_words(words: Sharing, bit_count: int) -> Sharing:
 
 def decompose_values(values: Sharing, bit_count: int, first_bit: int = 0) -> Sharing:
     """As `decompose_in_binary`, but return degree-D F_p bits[bit, ...] in the shape of `values`."""
-    pool = get_mask_pool(values.program)
-    if pool and pool.covers_values(-(-values.size // LANE_COUNT), bit_count):
-        bits = pool.convert_products(pool.decompose_units(pad_rows(values, LANE_COUNT), bit_count, first_bit))
-    else:
-        bits = convert_bits(decompose_in_binary(values, bit_count, first_bit))
+    bits = convert_bits(_decompose_units(pad_rows(values, LANE_COUNT), bit_count, first_bit))
     return bits[:, : values.size].reshape(len(bits), *values.shape)
 
 
-def offset_differences(differences: Sharing, bit_count: int) -> Sharing:
+def _offset_differences(differences: Sharing, bit_count: int) -> Sharing:
     """Return values whose bit `bit_count` is set where `differences`, of integers of `bit_count` bits, are positive."""
     return differences + ((1 << bit_count) - 1)
 
 
 def find_positive(differences: Sharing, bit_count: int) -> Sharing:
     """Return a degree-D sharing that is 1 where `differences`, of integers of `bit_count` bits, are positive, or 0."""
-    return decompose_values(offset_differences(differences, bit_count), bit_count + 1, bit_count)[0]
+    return decompose_values(_offset_differences(differences, bit_count), bit_count + 1, bit_count)[0]
+
+
+def compare_and_decompose(differences: Sharing, values: Sharing, bit_count: int) -> tuple[Sharing, Sharing]:
+    """Return `find_positive` of the flat `differences`, and bits[bit, value] of the flat `values`, in one conversion.
+
+    Both may have the product degree.
+    """
+    units = pad_rows(_offset_differences(differences, bit_count), LANE_COUNT)
+    bits = _decompose_units(concatenate([units, pad_rows(values, LANE_COUNT)]), bit_count + 1, 0)
+    products = _convert_to_products(concatenate([bits[-1, : len(units)], bits[:-1, len(units) :].reshape(-1)]))
+    return products[: len(differences)], products[units.size :].reshape(bit_count, -1)[:, : len(values)]
 
 
 def subtract_pairs(keys: Sharing) -> Sharing:

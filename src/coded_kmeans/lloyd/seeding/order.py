@@ -15,6 +15,7 @@ from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.seeding.comparison import decompose_words, find_positive, subtract_pairs
+from coded_kmeans.lloyd.seeding.minimum import expand_order, subtract_upper_pairs
 from coded_kmeans.lloyd.seeding.plan import COMPARABLE_BITS, generate_sort_coefficients
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
@@ -69,10 +70,6 @@ def _find_first_nonzero(fingerprints: Sequence[Sharing]) -> list[Sharing]:
     return _split_arrays(is_first[:, : words.shape[1]].swap_axes(0, 1).reshape(-1), fingerprints)
 
 
-def _subtract_upper_pairs(pairs: slice, values: Array) -> Array:
-    return PRIME_FIELD.subtract(*(values[indexes[pairs]] for indexes in np.triu_indices(len(values), 1)))
-
-
 def _select_pair_differences(pairs: slice, selection: Array, blocks: Array) -> Array:
     """Return each pair's difference in its selected block. The differences of all blocks would not fit the memory."""
     operands = zip(selection, list(itertools.combinations(blocks, 2))[pairs], strict=True)
@@ -85,8 +82,7 @@ def _find_first_differences(runs: Sequence[Sharing], pairs: Sequence[slice]) -> 
     blocks = [_cut_blocks(run, block_count) for run in runs]
     fingerprints, products = [], []
     for part, each in zip(pairs, blocks, strict=True):
-        subtract = functools.partial(_subtract_upper_pairs, part)
-        fingerprints.append(compute(subtract, _compute_fingerprints(each), shape=(part.stop - part.start, block_count)))
+        fingerprints.append(subtract_upper_pairs(_compute_fingerprints(each), part))
     for part, selection, each in zip(pairs, _find_first_nonzero(fingerprints), blocks, strict=True):
         select = functools.partial(_select_pair_differences, part)
         products.append(compute(select, selection, each, shape=(len(selection), each.shape[2]), is_product=True))
@@ -96,13 +92,6 @@ def _find_first_differences(runs: Sequence[Sharing], pairs: Sequence[slice]) -> 
         selections = _find_first_nonzero(list(map(_compute_fingerprints, blocks)))
         products = [(each * row[..., None]).sum(axis=1) for row, each in zip(selections, blocks, strict=True)]
     return _split_arrays(reshare(_join_arrays(products)), products)
-
-
-def _expand_order(upload_count: int, is_greater: Array) -> Array:
-    """Return is_after[upload, other upload] from is_greater[pair, 1]. Equal samples keep their order."""
-    is_after, (first, second) = np.zeros((upload_count, upload_count), np.uint64), np.triu_indices(upload_count, 1)
-    is_after[first, second], is_after[second, first] = is_greater[:, 0], PRIME_FIELD.subtract(1, is_greater[:, 0])
-    return is_after
 
 
 def _split_range(indexes: slice, lengths: Sequence[int]) -> dict[int, slice]:
@@ -130,11 +119,8 @@ def _compare_lexicographically(
         comparisons = compare_pairs(runs, parameters, slice(None))
     elif len(comparisons) < starts[-1]:
         comparisons = concatenate([comparisons, compare_pairs(runs, parameters, slice(len(comparisons), None))])
-    is_greater = [comparisons[start:end] for start, end in itertools.pairwise(starts)]
-    return [
-        compute(functools.partial(_expand_order, len(run)), each, shape=(len(run), len(run)))
-        for run, each in zip(runs, is_greater, strict=True)
-    ]
+    bounds = itertools.pairwise(starts)
+    return [expand_order(comparisons[start:end, 0], len(run)) for run, (start, end) in zip(runs, bounds, strict=True)]
 
 
 def sort_samples(

@@ -20,22 +20,23 @@ import numpy as np
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ObjectFormat
-from coded_kmeans.lloyd.seeding.comparison import decompose_values, find_positive, offset_differences
+from coded_kmeans.lloyd.seeding.comparison import compare_and_decompose, find_positive
+from coded_kmeans.lloyd.seeding.minimum import mark_minima, run_tournament
 from coded_kmeans.lloyd.seeding.plan import COMPARABLE_BITS, DRAW_BITS, SeedingPlan
 from coded_kmeans.lloyd.seeding.rounds import (
     SeedingState,
     accumulate_values,
-    choose_center,
     compute_fractions,
     derive_draws,
     encode_row_values,
     encode_row_weights,
     get_sample_format,
+    iterate_rounds,
     select_eligible,
 )
 from coded_kmeans.lloyd.seeding.sample import drop_low_bits
 from coded_kmeans.lloyd.slot_packing import encode_slot_indicators
-from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
+from coded_kmeans.mpc.primitives.reshare import reduce_degree, reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_constant, generate_constants
 from coded_kmeans.mpc.runtime.program import Sharing, concatenate
 
@@ -67,19 +68,11 @@ def get_reseeding_format(group: GroupParameters, plan: SeedingPlan, step_count: 
 def _find_nearest(distances: Sharing, weights: Sharing, plan: SeedingPlan) -> tuple[Sharing, Sharing]:
     """Return the minima[column] of distances[center, column], and is_nearest[center, column], times weights[column].
 
-    Adjacent centers meet in a tournament, so ties go to the lowest index.
+    Both have at most degree D. Ties go to the lowest index.
     """
-    program, end = distances.program, len(distances) // 2 * 2
-    if not end:
-        return reshare(distances[0] * weights), weights[None]
-    gains = distances[0:end:2] - distances[1:end:2]
-    is_second = find_positive(gains, plan.distance_bits)
-    program.stage = "nearest"
-    winners = concatenate([distances[0:end:2] - reshare(is_second * gains), distances[end:]])
-    minima, is_nearest = _find_nearest(winners, weights, plan)
-    seconds = reshare(is_nearest[: end // 2] * is_second)
-    pairs = concatenate([is_nearest[: end // 2] - seconds, seconds], axis=1)
-    return minima, concatenate([pairs.reshape(end, -1), is_nearest[end // 2 :]])
+    distances.program.stage = "nearest"
+    minima, levels = run_tournament(distances, plan.distance_bits)
+    return reduce_degree(reduce_degree(minima) * weights), mark_minima(levels, weights, len(distances))
 
 
 def _select_first(is_empty: Sharing, round_count: int) -> Sharing:
@@ -107,7 +100,7 @@ def replace_flagged_centers(centers: Sharing, flags: Sharing, replacements: Shar
 
 
 def _compute_distances(sample: Sharing, points: Sharing) -> Sharing:
-    return reshare((points * points).sum(axis=1)[:, None] + sample[-1] - points @ sample[:-1] * 2)
+    return (points * points).sum(axis=1)[:, None] + sample[-1] - points @ sample[:-1] * 2
 
 
 def _project_points(sample: Sharing, points: Sharing, plan: SeedingPlan) -> Sharing:
@@ -118,7 +111,7 @@ def _project_points(sample: Sharing, points: Sharing, plan: SeedingPlan) -> Shar
     program, is_candidate = sample.program, np.arange(plan.row_count) % plan.projection_stride == 0
     weights = encode_row_values(program, plan, is_candidate[None].astype(np.uint64))
     ones, indicators = encode_constant(program, PRIME_FIELD, 1, len(points)), encode_slot_indicators(program)[:, None]
-    distances = reshare(_compute_distances(sample, points) * weights + (1 - weights) * plan.initial_distance)
+    distances = reshare(_compute_distances(sample, points)) * weights + (1 - weights) * plan.initial_distance
     minima, is_nearest_column = _find_nearest(distances.swap_axes(0, 1), ones, plan)
     _, is_nearest_slot = _find_nearest(reshare_slot_sum(indicators * minima), ones, plan)
     rows = reshare(sample[:-1] @ is_nearest_column) * reshare((indicators * is_nearest_slot).sum(axis=0))
@@ -167,16 +160,14 @@ def run_rounds(
     is_nearest = state.row_values[:cluster_count]
     is_eligible = None if flags is None else find_eligible_rows(flags, is_nearest)
     sums = reshare_slot_sum(concatenate([is_nearest, select_eligible(state.distances, is_eligible)[None]]).sum(axis=1))
-    # One conversion yields both the signs of the counts and the bits of the potential.
-    counts = offset_differences(sums[:-1] + source_counts, COMPARABLE_BITS)
-    bits = decompose_values(concatenate([counts, sums[-1:]]), COMPARABLE_BITS + 1)
-    current = SeedingState(state.distances, compute_fractions(bits[:-1, -1:])[0], state.points.reshape(-1))
-    draws, row_values = derive_draws(sample, plan, rounds), [state.row_values]
-    for index in range(len(rounds)):
-        previous, current = current, choose_center(sample, current, draws[index], plan, is_eligible=is_eligible)
-        row_values.append((previous.distances - current.distances)[None])
+    has_rows, bits = compare_and_decompose(sums[:-1] + source_counts, sums[-1:], COMPARABLE_BITS)
+    current = SeedingState(state.distances, reduce_degree(compute_fractions(bits)[0]), state.points.reshape(-1))
+    is_empty, row_values = 1 - reduce_degree(has_rows), [state.row_values]
+    for following in iterate_rounds(sample, current, derive_draws(sample, plan, rounds), plan, is_eligible=is_eligible):
+        row_values.append((current.distances - following.distances)[None])
+        current = following
     points = current.centers.reshape(cluster_count + rounds.stop, -1)
-    return ReseedingState(current.distances, points, concatenate(row_values)), 1 - bits[-1, :-1]
+    return ReseedingState(current.distances, points, concatenate(row_values)), is_empty
 
 
 def reseed_centers(

@@ -8,6 +8,7 @@ Every selection is a product with a secret one-hot vector, so no step depends on
 """
 
 import functools
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -19,15 +20,14 @@ from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ObjectFormat
 from coded_kmeans.lloyd.seeding.comparison import (
+    compare_and_decompose,
     convert_bits,
     decompose_in_binary,
-    decompose_values,
     find_positive,
-    offset_differences,
-    subtract_pairs,
 )
+from coded_kmeans.lloyd.seeding.minimum import find_winner, subtract_upper_pairs
 from coded_kmeans.lloyd.seeding.plan import DRAW_BITS, SeedingPlan
-from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
+from coded_kmeans.mpc.primitives.reshare import reduce_degree, reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_constant, encode_public, generate_constants
 from coded_kmeans.mpc.runtime.program import Program, Sharing, compute, concatenate
 
@@ -110,30 +110,19 @@ def select_eligible(distances: Sharing, is_eligible: Sharing | None) -> Sharing:
     return distances if is_eligible is None else distances * is_eligible
 
 
-def _draw_candidates(
-    sample: Sharing, state: SeedingState, draws: Sharing, plan: SeedingPlan, is_eligible: Sharing | None
-) -> Sharing:
-    """Return candidates[trial, feature + squared norm], each a row with a probability proportional to its distance."""
-    sums = accumulate_values(select_eligible(state.distances, is_eligible))
-    sums += reshare(sums[-1:], _add_earlier_slots)
-    exceeds = find_positive(sums[None] - draws @ state.fractions[:, None], plan.potential_bits)
+def _draw_candidates(sample: Sharing, sums: Sharing, thresholds: Sharing, plan: SeedingPlan) -> Sharing:
+    """Return candidates[trial, feature + squared norm]: the first row whose running sum exceeds thresholds[trial]."""
+    exceeds = find_positive(sums[None] - thresholds, plan.potential_bits)
     sample.program.stage = "trials"
     return reshare_slot_sum((exceeds[:, 1:] - exceeds[:, :-1]) @ sample.swap_axes(0, 1))
 
 
 def _lower_distances(sample: Sharing, distances: Sharing, candidates: Sharing, plan: SeedingPlan) -> Sharing:
-    """Return distances[trial, column] to the nearest of the centers and the trial's candidate."""
-    products = candidates[:, :-1] @ sample[:-1]
-    gains = reshare(products * 2 + (distances - sample[-1]) - candidates[:, -1:])
+    """Return distances[trial, column] to the nearest of the centers and the trial's candidate, as products."""
+    gains = candidates[:, :-1] @ sample[:-1] * 2 + (distances - sample[-1]) - candidates[:, -1:]
     is_nearer = find_positive(gains, plan.distance_bits)
     sample.program.stage = "trials"
-    return distances - reshare(is_nearer * gains)
-
-
-def _multiply_rows(factors: Sharing) -> Sharing:
-    while (count := len(factors) // 2) > 0:
-        factors = concatenate([reshare(factors[:count] * factors[count : 2 * count]), factors[2 * count :]])
-    return factors
+    return distances - is_nearer * reshare(gains)
 
 
 def _list_shifted_powers(bit_count: int) -> Array:
@@ -147,32 +136,36 @@ def compute_fractions(bits: Sharing) -> Sharing:
     return bits.swap_axes(0, 1) @ powers
 
 
-def choose_center(
+def iterate_rounds(
     sample: Sharing,
     state: SeedingState,
     draws: Sharing,
     plan: SeedingPlan,
     incumbent: SeedingState | None = None,
     is_eligible: Sharing | None = None,
-) -> SeedingState:
-    """Run one round with draws[trial, bit], and return the state with one more center. An `incumbent` wins ties.
+) -> Iterator[SeedingState]:
+    """Run a round for each of draws[round, trial, bit], and yield the state with its center. An `incumbent` wins ties.
 
     Only the rows with is_eligible[column] are drawn, and count towards a potential.
     """
-    program, bit_count = sample.program, plan.potential_bits
-    program.stage = "trials"
-    candidates = _draw_candidates(sample, state, draws, plan, is_eligible)
-    distances = _lower_distances(sample, state.distances, candidates, plan)
-    candidates = candidates[:, :-1]
-    if incumbent is not None:
-        distances = concatenate([incumbent.distances[None], distances])
-        candidates = concatenate([incumbent.centers[None, len(state.centers) :], candidates])
-    potentials = reshare_slot_sum(select_eligible(distances, is_eligible).sum(axis=1))
-    # One conversion yields both the order of the potentials and their bits.
-    differences = offset_differences(subtract_pairs(potentials), bit_count)
-    bits = decompose_values(concatenate([differences, potentials[:, None]], axis=1), bit_count + 1)
-    program.stage = "trials"
-    is_winner = _multiply_rows(1 - bits[-1, :, :-1].swap_axes(0, 1))
-    outcomes = concatenate([distances, compute_fractions(bits[:-1, :, -1]), candidates], axis=1)
-    winner = SeedingState.split(reshare(is_winner @ outcomes)[0], len(state.distances))
-    return winner._replace(centers=concatenate([state.centers, winner.centers]))
+    program, slot_potential = sample.program, select_eligible(state.distances, is_eligible)[None].sum(axis=1)
+    for index in range(len(draws)):
+        program.stage = "trials"
+        sums = accumulate_values(select_eligible(state.distances, is_eligible))
+        sums += reshare(slot_potential, _add_earlier_slots)
+        candidates = _draw_candidates(sample, sums, draws[index] @ state.fractions[:, None], plan)
+        distances, candidates = _lower_distances(sample, state.distances, candidates, plan), candidates[:, :-1]
+        if incumbent is not None:
+            distances = concatenate([incumbent.distances[None], distances])
+            candidates = concatenate([incumbent.centers[None, len(state.centers) :], candidates])
+        distances = distances if is_eligible is None else reshare(distances)
+        slot_potentials = select_eligible(distances, is_eligible).sum(axis=1)
+        potentials = reshare_slot_sum(slot_potentials)
+        is_greater, bits = compare_and_decompose(subtract_upper_pairs(potentials), potentials, plan.potential_bits)
+        program.stage = "trials"
+        is_winner, program.stage = find_winner(is_greater, len(potentials)), "trials"
+        outcomes = concatenate([slot_potentials[:, None], distances, compute_fractions(bits), candidates], axis=1)
+        # The next round's reshare of `slot_potential` does not wait for that of the other values.
+        selected = (is_winner[None] @ reduce_degree(outcomes))[0]
+        slot_potential, winner = selected[:1], SeedingState.split(reshare(selected[1:]), len(state.distances))
+        yield (state := winner._replace(centers=concatenate([state.centers, winner.centers])))

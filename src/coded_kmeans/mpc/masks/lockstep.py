@@ -7,12 +7,14 @@ the adders of all conversions at once, on random coordinates. Each conversion th
 |---|---|---|---|
 | Value | `r = B z`, uniform in F_p | The top `w + 1` bits of `r` | `s * 2**(61 - w) + r` |
 | Bit | `r = B z`, an embedded bit | `r` in F_p | `x + r` |
+| Power | `r`, the slot sum of a uniform polynomial | The powers of `r` in F_p | `L c + r`, for a small integer `c` |
 
 B has a distance above T, so `r` is uniform even given T coordinates (leak). Each mask serves one conversion (leak).
 Truncation and reduction modulo p make the mask's word lower than `r` by less than twice its lowest bit, so one guard
 bit absorbs the error.
 """
 
+import functools
 from collections.abc import Callable
 from dataclasses import replace
 from typing import NamedTuple, TypeVar
@@ -25,17 +27,19 @@ from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.coding.rmfe import ONES
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array, Field
-from coded_kmeans.fields.prime import PRIME_BITS, PRIME_FIELD
+from coded_kmeans.fields.prime import PRIME, PRIME_BITS, PRIME_FIELD
 from coded_kmeans.mpc.conversion.owners import MAXIMUM_DEALING_BYTES, Direction
 from coded_kmeans.mpc.conversion.shallow_adders import add_coordinates
 from coded_kmeans.mpc.conversion.to_binary import create_binary_direction
 from coded_kmeans.mpc.conversion.to_prime import add_coordinate_bits, create_prime_direction
 from coded_kmeans.mpc.masks.coordinates import MaskCoordinates, SourceShares
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit, reembed_slots
-from coded_kmeans.mpc.primitives.reshare import reshare
+from coded_kmeans.mpc.primitives.exchanges import schedule_exchanges
+from coded_kmeans.mpc.primitives.reshare import get_slot_sum, reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.slot_opening import encode_slots, open_slots
+from coded_kmeans.mpc.primitives.sources import sample_polynomials
 from coded_kmeans.mpc.runtime.cost import HOP_PRICE_BYTES
-from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, rearrange
+from coded_kmeans.mpc.runtime.program import Program, Sharing, compute, concatenate, rearrange
 
 Result = TypeVar("Result")
 
@@ -48,6 +52,9 @@ class MaskSizes(NamedTuple):
     bit_count: int = 0
     """Of the widest values."""
     bit_unit_count: int = 0
+    power_mask_count: int = 0
+    exponent: int = 0
+    """The highest of any power mask."""
 
 
 def _deal_coordinates(
@@ -89,16 +96,40 @@ def compute_bit_masks(program: Program, unit_count: int) -> tuple[Sharing, Shari
     return masks[:, 0], add_coordinate_bits(code, coordinates[:, 0]).reshape(-1, LANE_COUNT)
 
 
+def compute_power_masks(program: Program, count: int, exponent: int) -> tuple[Sharing, Sharing]:
+    """Return uniform masks[index], and in all slots the powers[power, index] of their slot sums, from the first."""
+    program.stage = "powers"
+    masks = sample_polynomials(program, PRIME_FIELD, count)
+    powers = reshare_slot_sum(masks)[None]
+    while len(powers) < exponent:
+        powers = concatenate([powers, reshare(powers[: exponent - len(powers)] * powers[-1])])
+    return masks, powers
+
+
+def _expand_zero_test(limit: int, opened: Array) -> Array:
+    """Return coefficients[power, index] of the product over j from 1 to `limit` of `1 - (opened - r) / (j L)` in r."""
+    coefficients = np.zeros((limit + 1, opened.shape[1]), np.uint64)
+    coefficients[0] = 1
+    for root in range(len(opened), (limit + 1) * len(opened), len(opened)):
+        products = PRIME_FIELD.multiply(coefficients, PRIME_FIELD.subtract(root, opened[0]))
+        coefficients = PRIME_FIELD.multiply(
+            PRIME_FIELD.add(products, np.roll(coefficients, 1, 0)), pow(root, -1, PRIME)
+        )
+    return coefficients
+
+
 class MaskPool:
     """The masks of one program. With `sizes` of None it only counts them, and its program must not run."""
 
     def __init__(self, program: Program, sizes: MaskSizes | None) -> None:
         self._program, self.used = program, MaskSizes()
-        self._value_masks = self._bit_masks = None
+        self._value_masks = self._bit_masks = self._power_masks = None
         if sizes and sizes.value_unit_count:
             self._value_masks = compute_value_masks(program, sizes.value_unit_count, sizes.bit_count)
         if sizes and sizes.bit_unit_count:
             self._bit_masks = compute_bit_masks(program, sizes.bit_unit_count)
+        if sizes and sizes.power_mask_count:
+            self._power_masks = compute_power_masks(program, sizes.power_mask_count, sizes.exponent)
 
     def covers_values(self, unit_count: int, bit_count: int) -> bool:
         """Return whether `decompose_units` is possible, and worth its opening and about `2 bit_count` gates."""
@@ -128,6 +159,25 @@ class MaskPool:
             )
         return self._bit_masks[0][start : start + count], self._bit_masks[1][start : start + count]
 
+    def _take_power_masks(self, count: int, exponent: int) -> tuple[Sharing, Sharing]:
+        start = self.used.power_mask_count
+        self.used = self.used._replace(power_mask_count=start + count, exponent=max(self.used.exponent, exponent))
+        if not self._power_masks:
+            return self._create_placeholder(PRIME_FIELD, count), self._create_placeholder(PRIME_FIELD, exponent, count)
+        masks, powers = self._power_masks
+        return masks[start : start + count], powers[:exponent, start : start + count]
+
+    def find_zeros(self, values: Sharing, limit: int) -> Sharing:
+        """Return a degree-D sharing that is 1 where the flat `values` are 0, and 0 where they are 1 to `limit`.
+
+        The values must be equal in all slots. Only the sum of the slots is opened, which the mask makes uniform (leak).
+        """
+        masks, powers = self._take_power_masks(len(values), limit)
+        self._program.stage = "zero test"
+        opened = open_slots(values + masks, get_slot_sum(PRIME_FIELD))
+        coefficients = compute(functools.partial(_expand_zero_test, limit), opened, shape=(limit + 1, len(values)))
+        return (coefficients[1:] * powers).sum(axis=0) + coefficients[0]
+
     def decompose_units(self, values: Sharing, bit_count: int, first_bit: int) -> Sharing:
         """Return products[bit, unit] for the bits from `first_bit` up of values[unit, lane], below `2**bit_count`.
 
@@ -147,13 +197,13 @@ class MaskPool:
         return terms[:, 0] * ONES + terms[:, 1] * terms[:, 2]
 
     def convert_products(self, products: Sharing) -> Sharing:
-        """Return degree-D F_p bits[..., unit * lane] for products[..., unit] of embedded bits."""
+        """Return F_p bits[..., unit * lane], as products again, for products[..., unit] of embedded bits."""
         program, (masks, prime_masks) = self._program, self._take_bit_masks(products.size)
         program.stage = "convert to prime"
         slots = open_slots(products.reshape(-1) + masks * ONES, reembed_slots)
         masked = encode_slots(slots, create_prime_direction(program.group).translate, PRIME_FIELD, *prime_masks.shape)
         differences = masked - prime_masks
-        return reshare(differences * differences).reshape(*products.shape[:-1], -1)
+        return (differences * differences).reshape(*products.shape[:-1], -1)
 
 
 _pools: dict[Program, MaskPool] = {}
@@ -165,6 +215,7 @@ def _add_with_pool(
     program: Program, sizes: MaskSizes | None, add_operations: Callable[[Program], Result]
 ) -> tuple[Result, MaskSizes]:
     stage = program.stage
+    program.defers_exchanges = True
     _pools[program], program.stage = MaskPool(program, sizes), stage
     try:
         return add_operations(program), _pools[program].used
@@ -175,9 +226,12 @@ def _add_with_pool(
 def add_with_masks(program: Program, add_operations: Callable[[Program], Result]) -> Result:
     """Return `add_operations(program)`, after the masks of its conversions. A first call on a copy counts them.
 
-    A group without surplus answers cannot check an opening, and gets no masks.
+    Independent reshares and openings share their hops. A group without surplus answers cannot check an opening, and
+    gets neither.
     """
     if program.verifies_products:
         return add_operations(program)
     _, sizes = _add_with_pool(Program(program.group), None, add_operations)
-    return _add_with_pool(program, sizes, add_operations)[0]
+    result, _ = _add_with_pool(program, sizes, add_operations)
+    schedule_exchanges(program)
+    return result

@@ -8,20 +8,18 @@ Any T workers learn nothing, not even of the input polynomials' high coefficient
 """
 
 import functools
-from collections.abc import Callable
-from typing import TypeAlias
+from collections.abc import Sequence
 
 import numpy as np
 
 from coded_kmeans.fields.field import Array, Field
 from coded_kmeans.mpc.primitives.combinations import exchange_with_combinations
+from coded_kmeans.mpc.primitives.exchanges import ExchangeKind, Receiver, SlotMap, add_exchange
 from coded_kmeans.mpc.primitives.stripes import FROM_KINGS, StripeExchange
+from coded_kmeans.mpc.runtime.cost import Hop
 from coded_kmeans.mpc.runtime.pads import ExtractedPadPool, PadPool, Pads, SelfDealtPadPool
 from coded_kmeans.mpc.runtime.program import Sharing
 from coded_kmeans.mpc.runtime.session import Session, Step
-
-SlotMap: TypeAlias = Callable[[Array], Array]
-"""A linear map of slots[slot, column] that keeps the shape and treats all columns alike."""
 
 
 def keep_slots(slots: Array) -> Array:
@@ -32,8 +30,14 @@ def add_slots(field: Field, slots: Array) -> Array:
     return np.broadcast_to(field.sum(slots, axis=0), slots.shape)
 
 
+@functools.cache
+def get_slot_sum(field: Field) -> SlotMap:
+    """Return `add_slots` in `field`. Exchanges are merged only if they have the same object."""
+    return functools.partial(add_slots, field)
+
+
 class _DegreeReduction:
-    def __init__(self, values: Sharing, slot_map: SlotMap, pool_type: type[PadPool], is_transfer: bool) -> None:
+    def __init__(self, values: Sharing, slot_map: SlotMap, pool_type: type[PadPool], is_transfer: bool = False) -> None:
         group = values.program.group
         self._exchange = exchange = (
             StripeExchange(values, group.product_degree, pool_type, bit_transposed=True)
@@ -42,10 +46,13 @@ class _DegreeReduction:
         )
         self._pad_sources = [exchange.declare_padded_hop(), exchange.declare_answer_hop()]
         self._slot_map, self._first_receiver = slot_map, is_transfer * group.size
-        self.output = values.derive(degree=group.degree)
-        values.program.add_operation(self._run, [values], [self.output], exchange.hops)
+        self.values, self.received = values, values.derive(degree=group.degree)
+        self.hops: Sequence[Hop] = exchange.hops
 
-    async def _run(self, session: Session, step: Step, shares: Array | None) -> list[Array | None]:
+    def arrange_results(self) -> Sharing:
+        return self.received
+
+    async def send_shares(self, session: Session, step: Step, shares: Array | None) -> Receiver:
         exchange, own_inbox = self._exchange, None
         if session.position < session.group.size:
             assert shares is not None
@@ -54,9 +61,13 @@ class _DegreeReduction:
             if session.position in exchange.get_kings(step, input_pads):
                 session.start_background_task(self._serve_as_king(session, step, input_pads, output_pads))
             await exchange.send_to_kings(session, step, input_pads, shares)
-        if self._first_receiver not in session.members:
-            return [None]
-        return [await exchange.receive_from_kings(session, step, FROM_KINGS, own_inbox)]
+
+        async def receive_shares() -> Array | None:
+            if self._first_receiver not in session.members:
+                return None
+            return await exchange.receive_from_kings(session, step, FROM_KINGS, own_inbox)
+
+        return receive_shares
 
     async def _serve_as_king(self, session: Session, step: Step, input_pads: Pads, pads: Pads) -> None:
         exchange, code = self._exchange, self._exchange.code
@@ -76,21 +87,27 @@ class _DegreeReduction:
 def reshare(values: Sharing, slot_map: SlotMap = keep_slots, pool_type: type[PadPool] = SelfDealtPadPool) -> Sharing:
     """Return a fresh degree-D sharing of `slot_map` of the slots of `values`, in the same shape."""
 
-    def reduce_degree(sent: Sharing) -> Sharing:
-        output = _DegreeReduction(sent, slot_map, pool_type, is_transfer=False).output
+    def exchange_values(sent: Sharing) -> Sharing:
+        kind = ExchangeKind(_DegreeReduction, sent.field, slot_map, pool_type)
+        output = add_exchange(kind, sent, sent.program.group.degree, sent.shape)
         output.program.check_factor(output)
         return output
 
     if not values.program.verifies_products:
-        return reduce_degree(values)
-    results, differences = exchange_with_combinations(reduce_degree, values)
+        return exchange_values(values)
+    results, differences = exchange_with_combinations(exchange_values, values)
     values.program.differences.append(differences)
     return results
 
 
+def reduce_degree(values: Sharing, slot_map: SlotMap = keep_slots) -> Sharing:
+    """Return `values` if they have at most degree D, and otherwise their `reshare`."""
+    return reshare(values, slot_map) if values.degree > values.program.group.degree else values
+
+
 def reshare_slot_sum(values: Sharing) -> Sharing:
     """Return a fresh degree-D sharing of the same shape that holds, in every slot, the sum of the slots of `values`."""
-    return reshare(values, functools.partial(add_slots, values.field))
+    return reshare(values, get_slot_sum(values.field))
 
 
 def transfer(values: Sharing, pool_type: type[PadPool] = ExtractedPadPool) -> Sharing:
@@ -99,4 +116,5 @@ def transfer(values: Sharing, pool_type: type[PadPool] = ExtractedPadPool) -> Sh
     T workers of each group may collude. Self-dealt pads would tell the sending group T shares of the receiving one,
     and so would pads that are also used for a second receiving group (leak).
     """
-    return _DegreeReduction(values, keep_slots, pool_type, is_transfer=True).output
+    kind = ExchangeKind(functools.partial(_DegreeReduction, is_transfer=True), values.field, keep_slots, pool_type)
+    return add_exchange(kind, values, values.program.group.degree, values.shape)

@@ -74,7 +74,7 @@ class StripeExchange:
 
     def get_kings(self, step: Step, pads: Pads) -> Points:
         """Return the positions of the kings, for the `pads` of the first hop."""
-        return select_kings(self.group.size, pads.anchors, self.king_count, step.number)
+        return select_kings(self.group.size, pads.anchors, self.king_count, step.number + step.first_hop)
 
     async def send_to_kings(self, session: Session, step: Step, pads: Pads, shares: Array) -> None:
         """Send each king `width` combinations of the stripes of this worker's `shares` and of its pads.

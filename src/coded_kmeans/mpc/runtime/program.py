@@ -142,6 +142,8 @@ class Program:
         """Whether the checks of `primitives.recomputation` replace the syndromes that a group with E = 0 lacks."""
         self.differences: list[Sharing] = []
         """Sharings that are zero unless an answer was wrong, and that `verify_differences` has yet to test."""
+        self.defers_exchanges = False
+        """Whether reshares and openings wait for `primitives.exchanges.schedule_exchanges`."""
         self.deal = Deal(group)
         self.operations: list[Operation] = []
         self.early_operations: list[Operation] = []

@@ -77,10 +77,12 @@ class Step(NamedTuple):
     number: int
     prefix: bytes
     stage: str
+    first_hop: int = 0
+    """Concurrent exchanges of one step have different hop numbers."""
 
     def get_tag(self, hop: int) -> bytes:
         """Return the tag of the messages of `hop`."""
-        return self.prefix + hop.to_bytes(HOP_BYTES)
+        return self.prefix + (self.first_hop + hop).to_bytes(HOP_BYTES)
 
 
 def get_step_number(tag: bytes) -> int:
