@@ -102,7 +102,6 @@ def create_conversion_test(field, group, coalition, conversion_count=1, last_sta
 @pytest.fixture
 def omit_other_field(monkeypatch):
     """The rank test of one field ignores the messages of the other, so its products need no reshare."""
-    monkeypatch.setattr(lockstep, "reshare", lambda values: values)
     monkeypatch.setattr(lockstep, "add_coordinate_bits", lambda code, coordinates: coordinates[: len(code.pivots)])
 
     def select_wires(circuit, inputs):

@@ -10,7 +10,6 @@ from coded_kmeans.circuits import simon
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.layout import encode_centers
 from coded_kmeans.lloyd.seeding import perturbation, plan
-from coded_kmeans.planning import seeding
 from tests.privacy.test_distribution import find_distinguishable_stages
 from tests.privacy.test_seeding import SMALLEST_GROUP, open_results
 from tests.starts.support import create_job
@@ -62,9 +61,8 @@ def test_only_more_than_t_workers_distinguish_two_runs():
 
 def test_opened_result_of_each_step_distinguishes_two_runs(monkeypatch):
     names = {"_compute_gaps", "_choose_cells", "_sum_cells", "_compute_roots", "_derive_key", "_derive_factors"}
-    names |= {"_choose_smaller_offsets", "compute_large_cluster_amplitudes"}
+    names |= {"_compute_terms", "_choose_smaller_offsets", "compute_large_cluster_amplitudes"}
     open_results(monkeypatch, perturbation, names)
-    monkeypatch.setattr(seeding, "compute_large_cluster_amplitudes", perturbation.compute_large_cluster_amplitudes)
     assert find_distinguishable_stages(record_samples(45), (0,), SMALLEST_GROUP) == names
 
 

@@ -10,6 +10,7 @@ import numpy as np
 
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.mpc.conversion.shallow_adders import prefers_shallow_adders
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.masks.direct import convert_in_slices
 from coded_kmeans.mpc.masks.slicing import plan_slices
@@ -63,10 +64,8 @@ def evaluate_in_slices(
     slicing = plan_slices(batch.group, bit_count, unit_count, word_count)
     program = SliceProgram(batch, len(copies) * slicing.slice_count, len(copies))
     values = join_copies(copies, slicing.slice_count * slicing.item_count * LANE_COUNT)
-    # Shallow adders save about one level per bit, for about one further gate per bit and addition.
     code, width = slicing.mask_format.get_code(batch.group), slicing.mask_format.coordinate_unit_count
-    is_shallow = code.period == 1 and code.addition_count <= get_depth_price(width)
-    bits = convert_in_slices(program, values, slicing, is_shallow)
+    bits = convert_in_slices(program, values, slicing, prefers_shallow_adders(code, get_depth_price(width)))
     program.stage = stage
     (outputs,) = run_slices(program, [reshare_bits(compute_bits(bits.swap_axes(0, 1)))])
     outputs = outputs.swap_axes(0, 1).reshape(outputs.shape[1], len(copies), -1)[..., :unit_count]

@@ -24,6 +24,11 @@ Operands: TypeAlias = Sequence[Sequence[WordIndex]]
 """The words of each addition."""
 
 
+def prefers_shallow_adders(code: ConversionCode, depth_price: float) -> bool:
+    """They save about one level per bit, for one or two further product gates per bit and addition."""
+    return code.period == 1 and 2 * code.addition_count <= depth_price
+
+
 def _schedule_adders(code: ConversionCode) -> tuple[list[Operands], Operands]:
     """Return the operands of the carry-save adders of each depth from 1, and those of the final adders."""
     levels: defaultdict[int, list[list[WordIndex]]] = defaultdict(list)
