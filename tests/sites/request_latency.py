@@ -24,12 +24,16 @@ STARTS = {
     "warm": 'initial_centers_from_job = "nightly"',
 }
 """The lines of each kind of job. A warm job needs `--run`, and a named or k-means++ job before it."""
-START_SECONDS_SCRIPT = """
+TASK_SECONDS_SCRIPT = """
+import collections, json
 from coded_kmeans import Client
 with Client("cluster/profiles/admin.toml") as client:
-    tasks = client.list_tasks("latest")
+    tasks, seconds = client.list_tasks("latest"), collections.Counter()
+    for task in tasks:
+        seconds[f"{task.kind} tasks"] += task.finished_at - task.started_at
     finish_times = [task.finished_at for task in tasks if task.kind in ("seed", "reseed", "start")]
-    print(max(finish_times) - client.get_status("latest").sealed_at if finish_times else 0)
+    seconds["start"] = max(finish_times) - client.get_status("latest").sealed_at if finish_times else 0
+    print(json.dumps({name: round(value, 1) for name, value in seconds.items()}))
 """
 
 
@@ -44,7 +48,7 @@ def parse_arguments():
     parser.add_argument("--features", type=int, default=32)
     parser.add_argument("--clusters", type=int, default=64)
     parser.add_argument("--job", dest="jobs", choices=STARTS, action="append")
-    parser.add_argument("--run", action="store_true", help="also seal each job, wait for it and download")
+    parser.add_argument("--run", action="store_true", help="also seal each job, wait for it, download and verify")
     return parser.parse_args()
 
 
@@ -73,9 +77,16 @@ def measure_job(cluster, kind, arguments):
         return durations
     time_command("seal", "admin", "job", "seal", "latest")
     time_command("run", "admin", "job", "status", "latest", "--watch")
-    time_command("download", HOLDERS[0], "download", "latest", "--output-directory", tempfile.mkdtemp(dir=directory))
-    command = arguments.program.absolute().with_name("python"), "-c", START_SECONDS_SCRIPT
-    return durations | {"start": round(float(cluster.network.run_command(CLIENT_SITE_INDEX, 1, *command).stdout), 1)}
+    output_directory, expected_directory = (Path(tempfile.mkdtemp(dir=directory)) for _ in range(2))
+    time_command("download", HOLDERS[0], "download", "latest", "--output-directory", output_directory)
+    options = ["--source-state", "source-state"] * (kind == "warm") + ["--save-state", "state"]
+    paths = [f"{holder}.npy" for holder in HOLDERS]
+    cluster.run_client("reference", "job.toml", *paths, *options, "--output-directory", expected_directory)
+    (directory / "state").replace(directory / "source-state")
+    for name, expected_name in ("quantized_centers.npy",) * 2, ("labels.npy", f"labels/{paths[0]}"):
+        np.testing.assert_array_equal(np.load(output_directory / name), np.load(expected_directory / expected_name))
+    command = arguments.program.absolute().with_name("python"), "-c", TASK_SECONDS_SCRIPT
+    return durations | json.loads(cluster.network.run_command(CLIENT_SITE_INDEX, 1, *command).stdout)
 
 
 def run_benchmark(arguments, directory):

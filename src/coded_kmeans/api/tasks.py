@@ -141,6 +141,7 @@ class OrderTask(Message, frozen=True, tag="order"):
     first_row: int = 0
     end_row: int | None = None
     """The range of the sorted rows that the task stores."""
+    uses_masks: bool = True
 
     @property
     def inputs(self) -> tuple[str, ...]:

@@ -2,8 +2,9 @@
 
 import functools
 import itertools
+import math
 from collections.abc import Callable
-from typing import TypeVar
+from typing import TypeAlias, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -52,7 +53,8 @@ from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.primitives.sources import encode_constant
 from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, rearrange
 
-MaskedTask = TypeVar("MaskedTask", bound=SeedTask | ReseedTask | PerturbTask)
+MaskedTask: TypeAlias = OrderTask | SeedTask | ReseedTask | PerturbTask
+SomeMaskedTask = TypeVar("SomeMaskedTask", bound=MaskedTask)
 
 MAXIMUM_ROUND_COUNT = 8
 """A task stores its state, so a failed attempt loses at most this many rounds."""
@@ -157,16 +159,20 @@ def list_reseeding_splits(
     return splits
 
 
-def choose_masks(layout: ShareLayout, batch_block_limit: int, task: MaskedTask) -> MaskedTask:
+def choose_masks(layout: ShareLayout, batch_block_limit: int, task: SomeMaskedTask) -> SomeMaskedTask:
     """Return `task` with `uses_masks` set to whether it then fits the memory of two batches."""
-    plan = SeedingPlan(task.parameters, task.sample_row_count)
-    if isinstance(task, SeedTask):
+    if isinstance(task, OrderTask):  # The sorted values may take the other batch.
+        end_pair = task.end_pair or sum(math.comb(upload_count, 2) for upload_count, _ in task.runs)
+        score_count = 2 * SCORES_PER_PAIR * (end_pair - task.first_pair)
+    elif isinstance(task, SeedTask):
+        plan = SeedingPlan(task.parameters, task.sample_row_count)
         trial_count = (task.end_round - task.first_round) * ((task.end_trial or plan.trial_count) - task.first_trial)
         score_count = SCORES_PER_TRIAL_ROW * trial_count * plan.row_count // layout.group.slot_count
     elif isinstance(task, ReseedTask):
         plan = SeedingPlan(task.parameters, task.sample_row_count, task.added_cluster_count)
         score_count = sum(_list_reseeding_scores(layout, plan, task.projects_centers)[task.first_step : task.end_step])
     else:
+        plan = SeedingPlan(task.parameters, task.sample_row_count)
         score_count = (task.end_center - task.first_center) * _count_perturbation_scores(layout, plan)
     return replace(
         task, uses_masks=MASK_MEMORY_FACTOR * score_count <= 2 * _count_task_scores(layout, batch_block_limit)
@@ -354,7 +360,7 @@ def _add_copy(program: Program, task: CopyTask) -> dict[ObjectKind, Sharing]:
 
 
 def _add_masked_task(
-    program: Program, task: MaskedTask, add_task: Callable[[Program, MaskedTask], dict[ObjectKind, Sharing]]
+    program: Program, task: SomeMaskedTask, add_task: Callable[[Program, SomeMaskedTask], dict[ObjectKind, Sharing]]
 ) -> dict[ObjectKind, Sharing]:
     return add_with_masks(program, lambda each: add_task(each, task)) if task.uses_masks else add_task(program, task)
 
@@ -367,7 +373,7 @@ def add_start_task(program: Program, task: StartTask) -> dict[ObjectKind, Sharin
             rows = select_clustered_columns(program.read_objects(task.inputs, *rows_format), task.parameters)
             return {"sample": extract_rows(rows, task.row_indexes)}
         case OrderTask():
-            return {"sample": _add_ordering(program, task)}
+            return _add_masked_task(program, task, lambda *arguments: {"sample": _add_ordering(*arguments)})
         case PackTask():
             return {"sample": _add_packing(program, task)}
         case SeedTask():

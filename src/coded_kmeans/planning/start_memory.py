@@ -58,9 +58,7 @@ def check_start_memory(
     if seeding.batch_exceeds_smallest_tasks(layout, batch_block_limit):
         return
     tasks = [
-        seeding.choose_masks(layout, batch_block_limit, task)
-        if isinstance(task, SeedTask | ReseedTask | PerturbTask)
-        else task
+        seeding.choose_masks(layout, batch_block_limit, task) if isinstance(task, seeding.MaskedTask) else task
         for task in _list_largest_tasks(layout, batch_block_limit, is_warm_start)
     ]
     task_bytes = max(build_program(layout.group, task).predict_cost().peak_memory_bytes for task in tasks)

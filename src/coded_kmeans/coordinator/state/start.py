@@ -54,6 +54,7 @@ from coded_kmeans.planning.sample_parts import DivisibleTask, count_units, get_o
 from coded_kmeans.planning.sample_tasks import SampleTasks
 from coded_kmeans.planning.seeding import (
     COPIED_KINDS,
+    MaskedTask,
     choose_masks,
     choose_perturbed_center_count,
     choose_round_count,
@@ -245,7 +246,7 @@ class JobStart:
     def _create_task(
         self, kind: TaskKind, number: int, task: JobTask, group_index: int = HOME_GROUP_INDEX
     ) -> PlacedTask:
-        if isinstance(task, SeedTask | ReseedTask | PerturbTask):
+        if isinstance(task, MaskedTask):
             task = choose_masks(self.layout, self.job.batch_block_limit, task)
         return PlacedTask(TaskKey(self.job.job_id, 0, kind, number), group_index, task)
 

@@ -14,10 +14,9 @@ from coded_kmeans.circuits.library import build_first_nonzero_circuit
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.lloyd.seeding.comparison import decompose_words, find_positive, subtract_pairs
+from coded_kmeans.lloyd.seeding.comparison import convert_bits, decompose_words, find_positive, subtract_pairs
 from coded_kmeans.lloyd.seeding.minimum import expand_order, subtract_upper_pairs
 from coded_kmeans.lloyd.seeding.plan import COMPARABLE_BITS, generate_sort_coefficients
-from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.primitives.sources import generate_constants, sample_challenge
@@ -65,7 +64,7 @@ def _find_first_nonzero(fingerprints: Sequence[Sharing]) -> list[Sharing]:
     """
     words = concatenate(fingerprints).swap_axes(0, 1)
     bits, words.program.stage = decompose_words(words, COMPARABLE_BITS), "order"
-    is_first = convert_to_prime(evaluate_circuit(build_first_nonzero_circuit(len(words), COMPARABLE_BITS), bits))
+    is_first = convert_bits(evaluate_circuit(build_first_nonzero_circuit(len(words), COMPARABLE_BITS), bits))
     words.program.stage = "order"
     return _split_arrays(is_first[:, : words.shape[1]].swap_axes(0, 1).reshape(-1), fingerprints)
 
