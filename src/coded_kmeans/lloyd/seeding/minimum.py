@@ -71,7 +71,7 @@ def _choose_match_size(values: Sharing) -> int:
 def _arrange_matches(size: int, shares: Array) -> Array:
     """Return shares[candidate, match, column]. Copies of the last candidate, which never win, fill the last match."""
     indexes = np.arange(len(shares) + -len(shares) % size).clip(max=len(shares) - 1)
-    return shares[indexes.reshape(-1, size).T]
+    return np.take(shares, indexes.reshape(-1, size).T, axis=0)
 
 
 def run_tournament(values: Sharing, bit_count: int) -> tuple[Sharing, list[Sharing]]:

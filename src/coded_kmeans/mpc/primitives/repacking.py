@@ -13,8 +13,8 @@ import numpy as np
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.field import Array, Field, split_rows
+from coded_kmeans.mpc.primitives.exchanges import SlotMap
 from coded_kmeans.mpc.primitives.opening import count_combinations
-from coded_kmeans.mpc.primitives.reshare import SlotMap
 from coded_kmeans.mpc.primitives.sources import sample_polynomials
 from coded_kmeans.mpc.primitives.stripes import FROM_KINGS, StripeExchange
 from coded_kmeans.mpc.runtime.cost import Hop
