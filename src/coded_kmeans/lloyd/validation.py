@@ -38,7 +38,7 @@ from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.outcomes import prepare_outcome_checks, select_clustered_columns
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.update import recompose_bits
-from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
+from coded_kmeans.mpc.conversion.to_binary import convert_with_shallow_adders
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.masks.direct import convert_in_slices
 from coded_kmeans.mpc.masks.slicing import plan_slices
@@ -115,8 +115,8 @@ def _compute_subset_sums(sets: Sharing) -> Sharing:
 def _list_width_errors(sums: Sharing, bit_count: int, key_words: Sharing | None) -> list[Sharing]:
     """Return sharings that are zero only if sums[unit, lane] have `bit_count` bits, and key_words[unit, lane] 33."""
     if key_words is None:
-        return [recompose_bits(convert_to_prime(convert_to_binary(sums, bit_count))) - sums.reshape(-1)]
-    bits = convert_to_prime(convert_to_binary(concatenate([sums, key_words]), max(bit_count, WORD_BITS + 1)))
+        return [recompose_bits(convert_to_prime(convert_with_shallow_adders(sums, bit_count))) - sums.reshape(-1)]
+    bits = convert_to_prime(convert_with_shallow_adders(concatenate([sums, key_words]), max(bit_count, WORD_BITS + 1)))
     parts = (bits[:bit_count, : sums.size], sums), (bits[: WORD_BITS + 1, sums.size :], key_words)
     return [recompose_bits(low_bits) - values.reshape(-1) for low_bits, values in parts]
 
