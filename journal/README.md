@@ -42,6 +42,7 @@ Each file records one design decision: the problem, the options with their figur
 
 - [k-means-plus-plus.md](k-means-plus-plus.md): Greedy k-means++ on a shared sample
 - [few-kings.md](few-kings.md): Fewer kings, and so fewer frames, for the small reshares of the start and of validations
+- [shared-hops.md](shared-hops.md): Independent reshares in the same hops, and shallower rounds, tournaments and perturbations
 - [start-latency.md](start-latency.md): Masks that halve the hops of k-means++ and of a warm start
 - [warm-start.md](warm-start.md): Starting from another job's centers
 - [reseeding.md](reseeding.md): Replacing a warm start's empty centers on shares
