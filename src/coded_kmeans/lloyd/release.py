@@ -9,13 +9,11 @@ from collections.abc import Iterable
 import msgspec
 
 from coded_kmeans.circuits.library import build_one_or_two_circuit
-from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.lloyd.parameters import DEFAULT_MINIMUM_RELEASE_SIZE, JobParameters
-from coded_kmeans.mpc.conversion.shallow_adders import prefers_shallow_adders
-from coded_kmeans.mpc.conversion.to_binary import convert_to_binary, convert_with_shallow_adders
+from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
-from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit, get_depth_price
+from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.runtime.program import Sharing, concatenate, pad_rows
 
@@ -89,10 +87,8 @@ def count_dominant_holders(counts: Sharing, holder_counts: Sharing, row_count: i
     The inputs are counts[center, 1] and holder_counts[center, holder], each at most `row_count`. They and the result
     stay shared (leak).
     """
-    group, bit_count = counts.program.group, row_count.bit_length() + 1
-    units, code = pad_rows(counts - holder_counts, LANE_COUNT), get_conversion_code(group, is_prime=True)
-    is_shallow = prefers_shallow_adders(code, get_depth_price(group, -(-len(units) // len(code.pivots))))
-    bits = (convert_with_shallow_adders if is_shallow else convert_to_binary)(units, bit_count)
+    bit_count = row_count.bit_length() + 1
+    bits = convert_to_binary(pad_rows(counts - holder_counts, LANE_COUNT), bit_count)
     counts.program.stage = "release"
     is_dominant = convert_to_prime(evaluate_circuit(build_one_or_two_circuit(bit_count), bits))
     return is_dominant[0, : holder_counts.size].reshape(*holder_counts.shape).sum(axis=1)[:, None]
