@@ -170,16 +170,21 @@ def test_entry_of_a_rejection_has_its_copies_before_the_refusal(seed, monkeypatc
         assert list_actions(cluster)[:3] == ["create", "upload", "reject_upload"]
 
 
-def test_entry_of_a_deletion_after_the_retention_period_survives():
+@pytest.mark.parametrize("copy_count", [1, 2])
+def test_entry_of_a_deletion_after_the_retention_period_survives(copy_count):
+    """A recovery may drop a tombstone that only S = 1 worker holds. The log then says so, and the job expires again."""
     with start_recovery_cluster() as cluster:
         job_id = cluster.create_job()
         cluster.call("admin", "cancel_job", job_id)
         for machine in cluster.machines:
             machine.clock_skew_seconds = 101 * 86400
-        cluster.run_until(lambda: cluster.count_copies("tombstone-"))
+        cluster.run_until(lambda: cluster.count_copies("tombstone-") >= copy_count)
+        loss_time = cluster.get_datetime(101 * 86400).timestamp()
         lose_store(cluster)
-        assert list_actions(cluster) == ["create", "upload", "cancel", "delete"]
-        assert list_entries(cluster)[-1].role == "coordinator"
+        deletions = [["delete"], ["undone delete", "delete"]] if copy_count == 1 else [["delete"]]
+        assert list_actions(cluster) in [["create", "upload", "cancel", *each] for each in deletions]
+        entry = list_entries(cluster)[3]
+        assert entry.role == "coordinator" and entry.time <= loss_time
 
 
 @pytest.mark.parametrize("loss", ["rollback", "unnoticed rollback", "snapshot", "snapshot after a wipe"])

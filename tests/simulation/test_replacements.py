@@ -11,6 +11,7 @@ from coded_kmeans.api.records import encode_record
 from coded_kmeans.api.requests import ReplaceWorker
 from coded_kmeans.api.sites import Site, SiteHost
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
+from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Generation
 from coded_kmeans.errors import CodedKMeansError, RefusedError, UnavailableError
 from tests.simulation import metadata
@@ -141,6 +142,20 @@ def test_idle_lease_moves_to_the_coordinator_that_can_repair_every_member():
             cluster.advance_time(4)
             cluster.call("admin", "replace_worker", 0)
             cluster.run_until(lambda: any("/rows-" in name for name in cluster.disks[6].objects))
+
+
+def test_lease_of_a_job_that_only_awaits_its_commit_moves_for_a_repair():
+    with start_recovery_cluster(spare_count=1, coordinator_count=2) as cluster:
+        job_id = cluster.create_job()
+        cluster.advance_time(3)
+        with mock.patch.object(lifecycle, "can_commit", return_value=False):
+            cluster.call("admin", "seal_job", job_id)
+            cluster.run_until(lambda: cluster.count_copies("/labels-") == cluster.config.group_size)
+            with cluster.block_links(cluster.workers[6:], cluster.coordinators[:1]):
+                cluster.advance_time(4)
+                cluster.call("admin", "replace_worker", 0)
+                cluster.run_until(lambda: any("/rows-" in name for name in cluster.disks[6].objects))
+        cluster.assert_result(job_id, "a")
 
 
 def test_last_shares_that_linear_checksums_can_repair_are_not_replaced():

@@ -16,6 +16,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import COORDINATOR_PREFIX, LEASE_PREFIX, CoordinatorRecord
 from coded_kmeans.coordinator.state.results import list_quorum_tokens
 from coded_kmeans.coordinator.state.view import Lease
+from coded_kmeans.mpc.runtime.messages import build_mask
 
 LEASE_SECONDS = 5
 RENEWAL_SECONDS = 1.0
@@ -125,10 +126,16 @@ class LeaseKeeper:
         return [index for index in live if now - self._partition_times.get(index, now) < PARTITION_SECONDS]
 
     def _has_running_attempts(self) -> bool:
-        """Preparations and repairs have no record in the store, but heartbeats rank every coordinator's plans."""
-        registry = self._context.registry
-        workers = registry.get_responsive_workers(list(registry.links))
-        return any(registry.links[index].heartbeat.highest_rank > (0, 0) for index in workers)
+        """Preparations and repairs have no record in the store, but heartbeats rank every coordinator's plans.
+
+        A worker that is cut off from a coordinator keeps plans that have ended, so S members of a group do not count.
+        """
+        context, links = self._context, self._context.registry.links
+        workers = context.registry.get_responsive_workers(list(links))
+        counts = context.count_members(
+            build_mask(each for each in workers if links[each].heartbeat.highest_rank > (0, 0))
+        )
+        return max(counts) > context.cluster.fault_threshold
 
     def _choose_owners(self) -> dict[str, int]:
         """Return the coordinator that should hold each resource. A busy lease moves only if its owner cannot work."""
@@ -136,8 +143,9 @@ class LeaseKeeper:
         live = sorted(index for index, record in view.coordinators.items() if record.is_reconciled)
         active_jobs = [job_id for job_id, progress in view.jobs.items() if progress.job.state == "running"]
         has_tasks = any(each.ready_tasks or each.active_stagings for each in view.jobs.values())
-        is_busy = bool(active_jobs) or has_tasks or self._has_running_attempts()
-        connected = self._exclude_partitioned(live, is_busy)  # A commit needs the workers' clocks.
+        has_attempts = has_tasks or self._has_running_attempts()
+        is_busy = bool(active_jobs) or has_attempts
+        connected = self._exclude_partitioned(live, has_attempts)  # A commit needs the workers' clocks.
         candidates = {f"job/{job_id}": (int(job_id, 16), connected) for job_id in active_jobs}
         for group_index in range(self._context.cluster.group_count):
             capable = [index for index in connected if group_index in view.coordinators[index].reachable_groups]
