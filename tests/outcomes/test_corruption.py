@@ -137,10 +137,12 @@ def test_wrong_answer_of_a_king_becomes_a_factor_only_without_the_check_of_its_r
     def corrupt_answer(message):
         is_answer = (message.stage, message.tag[-1], message.sender) == ("convert to prime", FROM_KINGS, position)
         is_answer &= message.receiver == scenario.running_positions[-2] and len(message.payload) > 64
+        is_answer &= message.conversion_count == 2  # Before its agreement, that hop is an owner's dealing.
         return PRIME_FIELD.add(np.frombuffer(message.payload, np.uint64), 1).tobytes() if is_answer else message.payload
 
     position = without_surplus.get_faulty_position(scenario)
-    assert not scenario.run_attempt(intercept_message=corrupt_answer).has_wrong_factor
+    attempt = scenario.run_attempt(intercept_message=corrupt_answer)
+    assert attempt.failures and not attempt.has_wrong_factor
     with plant_bug(RecomputingProgram.check_factor, {"self._verifies_factors": "False"}):
         assert scenario.run_attempt(intercept_message=corrupt_answer).has_wrong_factor
 
