@@ -37,7 +37,7 @@ All figures are estimates.
 | Idea | Effect | Why not |
 |---|---|---|
 | Compare the first round from the lowest bit, beside the adders | 18 fewer hops, same bytes | Needs one circuit for both, with pairs of scores in the same columns. Worth it now that hops are known to be expensive. |
-| All pairs in the last rounds | 20 fewer hops for 50 gates | The same |
+| All pairs in the last rounds | 20 fewer hops for 50 gates | The same. It was [built later](follower-steps.md#the-tournament). |
 | Matches of three | 8 comparisons' worth per 6 candidates, against 7 | More gates |
 | The scores' lowest bit from the parity of the center's norm | 0.6 kB less | Needs another stored object per iteration, and a fallback for initial centers |
 | Convert the label as one root of unity of order 66 | 1.4 kB less | Needs adders modulo 66 and a third conversion |
