@@ -29,8 +29,8 @@ So its figures are not comparable with earlier ones. It also leads one of the 96
 | Matches of up to four winners in the tournament | 1.0 and 3.0% without masks; 1.6 and 2.7% with them | 16 fewer steps per slice, and 261 more gates: 2% more bytes with masks |
 | A turn has 16 steps instead of 8, and its replies follow them | 2.4 and 6.6% | A reply waits for up to 15 further steps, and only if those are ready |
 | A leader's step runs on the event loop | None with one batch per engine. With two, 4.7% on one core and 10% on two, in single runs on separate cores. | The steps of a run take 1.2 s instead of 3.0 to 4.1 |
-| A whole chunk per `recv`, also when 64 connections are ready | 2.4%, one run | A poll can read 16 MiB instead of 4 |
-| Native additions of pads and comparisons of the wires' checksums, and fewer calls | Not measured by itself on one core | |
+| A whole chunk per `recv`, also when 64 connections are ready | 1.2 to 5.4%; median 2.0 of six | A poll can read 16 MiB instead of 4 |
+| Native additions of pads and comparisons of the wires' checksums, and fewer calls | -0.7 to 3.5%; median 1.8 of six | |
 | An engine polls on a timer while frames arrive | Not measured. Adding the reader again had 1.2% of a profile with one frame per ms. | |
 
 | All changes, core-ns per row | Before | After | Gain |
