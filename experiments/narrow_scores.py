@@ -29,7 +29,7 @@ def print_traffic() -> None:
     for name, upper_bounds in UPPER_BOUNDS.items():
         layout = ShareLayout(GROUP, replace(PARAMETERS, upper_bounds=upper_bounds))
         with mock.patch.object(tournament_costs, "PARAMETERS", layout.parameters):
-            binary, prime = (tournament_costs.count_costs(4, each) for each in (False, True))
+            binary, prime = (tournament_costs.count_costs(GROUP, 4, form) for form in ("value", "leader"))
         direct, validation = (
             predict(layout, BLOCK_COUNT).sent_bytes * GROUP.size / (BLOCK_COUNT * GROUP.block_row_count)
             for predict in (predict_batch_cost, predict_validation_cost)
