@@ -49,10 +49,11 @@ def test_calls_wait_for_a_running_preparation_and_at_most_one_takes_its_mask(dis
         store.record_preparation_start(attempt_id)
         calls = asyncio.gather(store.take_masks([name]), store.take_masks([name]))
         assert await store.take_masks(NAMES[:1]) is None
-        await asyncio.sleep(0.01)
-        assert not calls.done()
         if is_written:
             await store.write(name, DATA)
+        await asyncio.sleep(0.01)
+        assert name in store.names or not is_written, "the preparation has yet to read the mask back"
+        assert not calls.done()
         store.record_preparation_end(attempt_id)
         return await calls
 

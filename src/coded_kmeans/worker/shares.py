@@ -250,9 +250,9 @@ class ShareStore:
     ) -> dict[str, memoryview] | None:
         """Return the masks once they are durably deleted, or None if one is missing, damaged or listed twice.
 
-        A worker that was paused may still run their preparation, and then waits for it.
+        A worker that was paused may still run their preparation. It waits for its end, which follows their read-back.
         """
-        while any(each in name for name in set(names) - self.names for each in self._preparation_ids):
+        while any(each in name for name in names for each in self._preparation_ids):
             await self._added.wait()
         if len({name for name in names if name in self.names and is_mask_name(name)}) < len(names):
             return None
