@@ -57,6 +57,10 @@ The sort of two uploads takes 242 hops and 8,874 frames, instead of 364 and 20,1
 
 **The rounds gained nothing there.** Those workers share their cores, so their time is their CPU time: 4.7 core-seconds per worker for that task, whose bytes fell by only 8%.
 
+At ten emulated sites of two workers, with 30 ms, 10,000 rows and a coordinator and etcd at three sites: `python -m tests.sites.request_latency --round-trip-milliseconds 30 --job k-means++ --job warm --run`.
+Three copies ran at once, each on 10 idle cores, and equalled the reference. k-means++ took 143.9, 144.8 and 144.0 s from the seal to its centers, and the warm start 24.9, 25.2 and 25.2 s.
+The hops of k-means++ explain only 65 s of that. Its 20 workers sent 27 GB through TLS and the emulated links, which used about five cores.
+
 ## What stands in the way
 
 The limit of the [table](full-size-table.md) counts 1 ms per hop. A hop of these tasks cannot be that short:
