@@ -7,7 +7,7 @@ The targets are under 12 h and under 3.6 h. Every figure here is **counted** fro
 
 ## Bytes by step
 
-These are payload bytes per row at n = 150 and T = 15, for slices of four periods, without standby. The steps' rows are before the packing, which the last but one includes.
+These are payload bytes per row at n = 150 and T = 15, for slices of four periods, without standby. The steps' rows are before the packing, which the row of the pads includes.
 
 | Step of a pass | S = 15, before | Now | S = 25, before | Now |
 |---|--:|--:|--:|--:|
@@ -46,7 +46,7 @@ and the final opening of 20 bytes per unit disappears. The leader retains 39 sma
 | Hours of preparation | 10.5 | 10.4 | 12.2 | 11.9 | 12 |
 | GB per worker | 86 | 86 | 91 | 91 | 100 |
 
-The preparation's margin is 0.6%, which is far less than the error of `plan`. That omits standby, which also applies to preparations.
+The shorter start and update then gave 3.15, 3.44 and 3.65 h. The preparation's margin is 0.6%, which is far less than the error of `plan`. That omits standby, which also applies to preparations.
 
 ## Rejected
 

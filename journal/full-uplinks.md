@@ -58,8 +58,21 @@ A slice now keeps about 250 blocks, and 180 are counted at 4% more. So eight bat
 | Leader masks, without standby, packing and overlap | 108; 100; 105 | 1.35 | 11,430 | 1,164 | 0.54 to 0.58 | 28 to 31 |
 | 8da93126: all three, with the small slices | 106; 97; 101 | 1.40 | 12,130 | 1,243 | 0.59 to 0.64 | 39 to 44 |
 
-That misses the target of 1.5 at this size. The [earlier series](arithmetic-tournament.md#real-processes), at 16 Mbit/s, gave 1.8, because 1244745 repeated more runs there.
-**The larger slices came after these runs, and have no such series.** One pair of runs with 8 workers on overloaded cores took 125 s against 207 s, which is only an indication.
+Two later series ran each pair of versions at the same time, on 16 cores each, with seeds 1 to 3. All jobs were verified. In the second, the host withheld 1,058, 512 and 57 core-seconds; in the first, at most 64.
+
+| Version | Seal to end, s | Rate over 1244745 | Payload per row-pass | On the uplinks, per site | Uplinks used | Preparation, s and bytes | MB per worker |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 1244745 with masks | 145; 141; 147 | | 18,830; 18,930; 19,370 | 1,919; 1,932; 1,977 | 0.66 to 0.68 | 15 to 19; 14,150 | 57 |
+| 03aa2834: the larger slices | 103; 100; 101 | 1.41; 1.42; 1.45 | 11,570; 11,670; 11,480 | 1,177; 1,185; 1,168 | 0.57 to 0.60 | 32 to 38; 28,550 | 46 |
+| 1244745 with masks | 148; 135; 137 | | 18,550; 17,930; 17,300 | 1,888; 1,826; 1,764 | 0.64 to 0.68 | 17 to 26; 14,170 | 57 |
+| 3780aa3b: [fewer bytes](fewer-bytes.md), and a shorter update | 103; 94; 94 | 1.43; 1.44; 1.45 | 11,760; 11,150; 11,460 | 1,191; 1,132; 1,166 | 0.58 to 0.62 | 36 to 52; 27,490 | 46 |
+
+**That misses the targets of 1.5 and of 0.9 at this size.** The bytes on the uplinks would give 1.51 to 1.61, but the uplinks are 0.89 to 0.96 as full as with 1244745.
+With `--timeline`, the last series has 21 to 33 s below half of the uplinks, at 0.26 on average. Nearly all are in the two passes' tails and the update. The other 70 to 72 s average 0.70, with two batches per pass, or 3.4 runs per site.
+The cores were under a third busy. The cheaper sums serve only the first of the two passes, so their counted 1.6% is within the runs' spread.
+
+The [earlier series](arithmetic-tournament.md#real-processes), at 16 Mbit/s, gave 1.8, because 1244745 repeated more runs there.
+The comparison where CPU is the limit was not repeated with these sites. Such a cluster gets no leader masks.
 Standby and packing have no timing of their own either: [their gains](standby.md) are counted and predicted.
 
 Passes of 40 s have the same update of 6 s and the same round trips as long ones. At 6 Mbit/s, one run each took 962 s at 0.73 of the uplinks before these changes, and 855 s at 0.83 with the small slices.
@@ -67,7 +80,7 @@ Those two shared four cores.
 
 **Bytes on the wire.** The routers count every header and retransmission. Per byte that the workers send between sites, they counted 1.07 with slices of 250 or 490 blocks, and 1.08 to 1.10 with the small ones.
 Ethernet, IP and TCP headers are 4.6% at an MTU of 1,500, and the rest is acknowledgements, TLS, retransmissions and the coordinator's traffic.
-The main job has a counted 10.89 kB at T = S = 15, and standby takes about 0.2 kB from that. So the **prediction** on the wire is 11.5 kB, with no margin. At S = 25 it is 12.2 kB.
+The main job had a counted 10.89 kB at T = S = 15, and standby takes about 0.2 kB from that. So the **prediction** on the wire was 11.5 kB, and 12.2 kB at S = 25. [Both have since fallen](fewer-bytes.md#changes) by 0.4 kB.
 
 ## What stands in the way of 0.9
 
