@@ -201,7 +201,7 @@ The limit is the counted bytes at the capped rate, plus 15 ms for each hop of th
 - **The cores were the limit, not the uplinks.** The tunnel and the kernel used 0.4 to 0.5 of the one core, and the hypervisor withheld 0.16. `plan` was 28 to 45% too low for the passes and the start, and right for the update.
 - **With a site down and 8 paused, the group kept 0.74 of its rate without masks, and 0.63 with them. The target of 0.8 is missed**, although both compare with 8 paused. Exactly S were absent, so every step waited for the slowest machine.
 - **The last leaders were paused ones**: 65 of 78 in the passes with all sites. 12 had taken over a slice.
-- **Repeated runs were 42% without masks.** The probable cause is that 56 slices count as an idle group, which repeats a run after a short pause. At full size they were 2.5%.
+- **Repeated runs were 42% without masks.** The probable cause is that 56 slices counted as an idle group, which repeats a run after a short pause. That rule has [since changed](site-rates.md#small-passes-on-150-machines). At full size they were 2.5%.
 - **The estimate of the remaining time** was 53 to 226% too long in the first four passes, and 32 to 41% during the next four, which the lost site had slowed. From the ninth on it was within 7%. The target of 15% after the first pass is missed.
 
 ### The night at ten sites

@@ -111,6 +111,87 @@ Pacing each connection would keep that queue empty, but the burst's frames would
 
 Not built: handing a run to another leader at its current step would shorten 1, but leader masks belong to one leader. Equal steps would remove 4, with more frames, and frames are what limits [the full-size job](full-size-table.md).
 
+## Three runs of each fault
+
+Ten sites of two workers, T = 2, S = 3, 30 ms, 25 Mbit/s, leader masks, 700,000 rows of 4 features, 8 clusters and two passes, with the default slices: one batch of 17 runs per pass.
+Each run had a new cluster on four otherwise idle cores, eight side by side, and used 39 to 63% of them. Every finished job was verified. The two commits ran in separate series, not alternately.
+
+```sh
+python -m tests.sites --control-sites 1 --list-sites --stored-masks --uplink-megabits-per-second 25 --rows 700000 --features 4 --clusters 8 --seed 1 --fault paused
+```
+
+| Fault; seeds 1, 2 and 3 | 03aa2834, s | Rate over no fault | 27883753, s | Rate over no fault | Target |
+|---|--:|--:|--:|--:|--:|
+| None | 90.6; 89.3; 88.6 | | 89.6; 87.9; 90.2 | | |
+| 5% paused | 95.7; 104.1; 104.3 | 0.95; 0.86; 0.85 | 97.5; 97.8; 93.2 | 0.92; 0.90; 0.97 | 0.9 |
+| S paused | 130.4; 126.5; 126.8 | 0.69; 0.71; 0.70 | 123.9; 121.8; 136.3 | 0.72; 0.72; 0.66 | 0.75, **missed** |
+| S paused, always the same | | | 116.2 | 0.77 | |
+| A site cut off at the seal, and 5% paused | 115.0; 109.1; 115.0 | 0.79; 0.82; 0.77 | 116.4; 112.0; 122.4 | 0.77; 0.78; 0.74 | 0.8, **missed** |
+| A site at a tenth from the seal | 97.7; 111.3; unfinished | 0.93; 0.80 | 126.7; 112.5; 108.5 | 0.71; 0.78; 0.83 | 0.85, **missed** |
+
+The commits' ranges overlap in every row, so the changes below have no measured gain in rate. The unfinished run was stopped 290 s after its cluster's start.
+
+**Without slack.** A site and one paused worker are S too. Three workers that never change already cost 0.77, with no paused leader and no catching up. That is close to the product of the two losses that need no rotation:
+0.85 for the half-filled uplinks, and 0.88 for [a step without a spare follower](full-uplinks.md#where-the-time-goes). So 0.8 is out of reach at this size, and 0.75 leaves 2% for the rotation, which costs 7%.
+
+**Wrong guess:** that more runs in flight would close the gap. With `--slice-factor 16`, 350,000 rows and 12.5 Mbit/s, a pass has five batches and 85 runs. Single runs on five cores, 62 to 82% used, took 81 s without a fault, and kept 0.89 with 5% paused and 0.67 with S.
+
+**A slow site** costs mostly its detection. The first pass took 64 to 70 s instead of 50 to 52. In a trace, its two leaders completed one step in 50 s, and were replaced only when the other runs ended.
+A step of the healthy leaders took up to about 10 s there, and a silent leader keeps its run for 40 s, so no timeout tells them apart much earlier. The second pass kept 0.56, 0.87 and 0.93. The first of those was not traced.
+
+### Why the slow site's job did not finish
+
+A repetition with a trace needed 240 s for the first pass. All three spare leaders had taken over healthy runs 2 s after the start. None was left for the slow site's two runs, so the batch was abandoned after two minutes, and repeated without masks.
+The rules allow such early takeovers only in an idle group. While all runs wait for their pads each counted as 0.7, and a leader that missed one heartbeat as 0, so an overloaded start could be idle. The missed heartbeats are inferred, not recorded.
+
+| Change | Evidence |
+|---|---|
+| Blocked runs and silent leaders count as busy. | A unit test loses spare leaders without it. All three later runs finished. |
+| A run that has exceeded the median time is also judged by its mean rate. | My first guess at the cause, and wrong. But in a unit test, a leader with steps of 5 s that missed every tenth heartbeat was never replaced. |
+
+## Small passes on 150 machines
+
+[Eight sites](full-size-table.md#eight-sites) repeated 42% of their runs, and kept 0.74 of their rate with a site down. The model reproduces the second and part of the first, so these are **predictions**, with three seeds unless a row has two.
+
+```sh
+python experiments/slice_model.py --direct --sites 10 --fault-threshold 23 --million-rows 2 --blocks 190 --round-trip-ms 30 --uplink-megabits 2600 --cpu-factor 4 --prologue-seconds 1.5 --earlier-passes 0 --paused 8
+```
+
+A group was idle while under half of its *workers* led a run. But 56 runs saturated all followers, so each repetition slowed the others, and an idle group continues both runs to their end.
+
+| Rule | Seconds | Runs for 55 slices | kB per row |
+|---|--:|--:|--:|
+| Idle under half of the workers | 62.0; 59.6; 62.6 | 64; 64; 69 | 62.2; 61.9; 65.7 |
+| Also cancel the run that is behind | 60.7; 58.8 | 66; 65 | 57.1; 56.4 |
+| Cancel it only if its rate cannot overtake | 61.0; 58.9 | 66; 65 | 59.2; 57.5 |
+| **Idle under half of the peak number of leaders, or with at most S** | 56.9; 56.8; 59.7 | 57; 58; 64 | 55.5; 55.5; 56.3 |
+
+With pauses of 30 s the chosen rule takes 66 to 75 s instead of 63 to 80. With fast links and cores, and in [a full pass](pass-tails.md), it changes nothing.
+
+| The same pass with the final rules | Seconds | Rate over 8 paused |
+|---|--:|--:|
+| 8 paused | 55.6; 56.7; 59.5 | |
+| A site down | 51.2; 51.8; 51.4 | 1.11 |
+| A site down and 4 paused | 57.0; 58.8; 61.6 | 0.97 |
+| A site down and 8 paused, which is S | 76.4; 77.5; 74.7 | 0.75 |
+| The same, if resumed workers caught up at no cost | 74.9; 76.0; 72.6 | 0.77 |
+| The same with `--cpu-factor 0.3`, against 43.9; 44.2; 42.7 | 48.7; 49.1; 56.8 | 0.85 |
+
+**Wrong guess:** that resumed workers' catching up was the loss. It is the last four spare followers: without them each step waits for the busiest event loop of all. The main job has 8 cores for that loop's lanes, and S = 25 leaves it 2.5 spares on average.
+
+## Ten paused in a group
+
+At full size a group with ten or more paused sent 0.79 of its usual rate. The model gives the same for 12 against 4, with one seed, S = 15 and `--million-rows 100 --blocks 632 --link-factor 1.2 --prologue-seconds 2 --lanes 4 --loop-cores 2 --batch-limit 8 --run-memory-fraction 0.4 --earlier-passes 0`.
+
+| Paused | Predicted seconds |
+|---|--:|
+| 4; 8; 12 | 61.1; 67.7; 77.6 |
+| 12, if resumed workers caught up at no cost | 72.3 |
+| 12, always the same | 66.6 |
+| 12 with S = 19 | 76.4 |
+
+So three causes take about a third each: the slowest followers, paused leaders, and catching up. A higher S costs what it gains. With 15 of 300 paused, a group has ten or more in 15% of the periods, so this costs the job about 3%. Nothing was changed for it.
+
 ## The default fault threshold
 
 S = 23 covers a site and 8 pauses. If 15 of the other 270 workers pause at random, a given group stalls in 30% of the periods. S = 30 never stalls.

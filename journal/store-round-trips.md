@@ -63,3 +63,13 @@ A trace of the real commands found the 2 s that the simulation lacks.
 
 A name costs two further fences, which keep a delayed request from undoing the creation. About 65 R of an upload are the hops of its validation.
 
+`python -m tests.sites.request_latency --job unnamed --job named` ran three times at commit 03aa2834, with R = 80 ms, each on ten otherwise idle cores.
+
+| Command | Seconds | Target |
+|---|--:|--:|
+| `job create`, the cluster's first change | 3.23; 3.19; 3.18 | 3, **missed** |
+| `job create` with a name | 3.50; 3.87; 4.11 | 3, **missed** |
+| `job status`, six times | 1.43 to 1.64 | 2 |
+| `upload` of 5,000 rows, twelve times | 13.4 to 14.2 | 15 |
+
+The first creation's 23 R are 1.84 s, and the imports and the circuits 0.9 s. With a name, 38 R alone exceed the target.
