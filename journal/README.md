@@ -84,7 +84,7 @@ Each file records one design decision: the problem, the options with their figur
 - [stragglers.md](stragglers.md): What a paused worker needs in order to catch up
 - [catching-up.md](catching-up.md): The stall after each rotation of paused workers
 - [group-balance.md](group-balance.md): Copying batches to the faster group
-- [coordinator-load.md](coordinator-load.md): The coordinators' CPU time at 1,000 workers
+- [coordinator-load.md](coordinator-load.md): The coordinators' CPU time and limits, with fast workers and with 1,000
 - [small-jobs.md](small-jobs.md): Idle waits and start-up in small jobs
 - [separate-machines.md](separate-machines.md): The assignment pass on separate machines
 - [cost-model.md](cost-model.md): How `plan` predicts a job's cost

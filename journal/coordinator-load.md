@@ -62,8 +62,73 @@ That is the next limit. It would need one transaction for several uploads.
 
 ## Fast workers
 
-The mocks now have engines, the workers' own delays of reports, audit copies, and runs that share a rate of bytes. Each group is a process.
+In the full-size run both coordinators used 0.9 core, and the target's workers are several times as fast. The mocks above had no engines, a fixed slice count, and no audit copies.
+Now they have four engines, the programs' slice counts, the workers' own delays of reports, and runs that share a rate of bytes per worker. Each group is a process.
+They still have no stored masks, pauses, repairs or k-means++. A group is *busy* for the time that its runs' bytes need at that rate; the rest includes the ends of the passes and the update.
 
-## Not tried
+```sh
+python benchmarks/coordinator_load.py --workers 1000 --rate 1100    # MB/s per worker; the full-size run had 133
+```
 
-An etcd watch in place of polling, and one report per worker for all its attempts.
+### Counting first
+
+A worker reports each attempt at most every 0.4 s, however fast it steps. So I guessed wrongly that the reports follow the step rate: a group sends about 2,000 a second at 1,100 MB/s.
+Only the number of batches grows with the rate. The uploads are different: every staged segment, validated segment, record and audit entry is a message from each worker to each coordinator.
+
+| 1,000 workers at 1,100 MB/s | Uploads | Passes |
+|---|--:|--:|
+| Inventory changes and digests per second, to both coordinators | 37,000 | about 3,000 |
+| Reports; heartbeats | 4,300; 4,000 | 11,600; 3,900 |
+| Receiving and handling them, % of a coordinator's samples | 37 | 25 |
+| Agreements' decisions; periodic scans | 4; 19 | 20; 12 |
+
+### The limit
+
+One run each, on an idle machine with 32 cores, four side by side. Rows with several values are the three runs of the next table. All have the changes below, and the second had `py-spy` attached.
+
+| Workers; MB/s; coordinators | Rows | Uploads, s | Cores | Two passes, s | Busy | Cores | Median status, s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 300; 135; 2 | 50M | 26 | 0.85 | 92 | 0.83 | 0.30 | 0.01 |
+| 300; 1,100; 2 | 400M | 41 | 0.86 | 82 | 0.90 | 0.40 | 0.01 |
+| 300; 4,400; 2 | 600M | 57 | 0.79 | 37 | 0.74 | 0.55 | 0.01 |
+| 1,000; 1,100; 2 | 600M | 73 to 80 | 1.0 | 43 to 44 | 0.76 | 0.85 | 0.02 |
+| 1,000; 1,100; 6 | 600M | 65 | 0.92 | 42 | 0.79 | 0.57 | 0.01 |
+| 1,000; 2,200; 2 | 600M | 74 | 1.0 | 27 | 0.62 | 0.82 | 0.03 |
+
+- **The passes are not limited by the coordinators here.** At 1,000 workers on full 10 Gbit/s links, six coordinators gain 4% over two. No attempt was abandoned in any run.
+- **The uploads are.** 72 simultaneous uploads of 600 million rows to 1,000 workers take over 70 s with two coordinators. The largest holder needs about 40 s to send its shares, and all validations 7 s. More coordinators gain little, because each gets every inventory change. That time is before the cutoff.
+- **The benchmark does not reproduce the full-size run's 0.9 core in the passes**: it shows 0.3 at that rate. Those machines were shared, paid for a tunnel, and ran the tracing, but I have not separated these causes.
+  If a coordinator's CPU is three times slower, these figures predict saturation at 300 fast workers. Then give each group a coordinator on its own fast core.
+
+### Changes
+
+1,000 workers at 1,100 MB/s, three runs each. Each row adds one change. The four ran side by side.
+
+| Version | Uploads, s | Slowest `CommitUpload`, s | Two passes, s | Cores of the first coordinator in the passes |
+|---|---|---|---|---|
+| Before | 84.7, 83.1, 75.9 | 37, 35, 29 | 43.4, 43.0, 44.5 | 0.89, 0.85, 0.87 |
+| A tick reads liveness that its group shares, and progress that heartbeats have pushed | 88.4, 80.9, 77.0 | 29, 49, 33 | cut off by my time limit, 42.9, 43.9 | 0.84, 0.83 |
+| Concurrent refreshes share reads, and resume together instead of through a lock | 78.4, 73.7, 71.1 | 33, 28, 22 | 43.5, 43.6, 43.7 | 0.85, 0.82, 0.85 |
+| A poll for a verdict reads the store once, not after every change | 80.1, 76.7, 72.8 | 29, 39, 27 | 43.4, 43.4, 44.0 | 0.85, 0.84, 0.85 |
+
+Only the shared reads gain clearly, 8 to 11% of the uploads in each round. The ticks had 9% of the samples, but their change saves about 0.03 core, which is within the noise. **The last change gains nothing**, and was 2 to 4% slower in each round; the shared reads had already removed its cost.
+
+The slowest requests wait in the queue of upload transactions. Its length no longer fails them: [a queued upload](bugs/queued-upload-times-out.md) and [slow record copies](bugs/slow-copies-never-confirm.md) now time out only without progress.
+
+### What stands in the way
+
+Neither of these was built.
+
+- **One message per object.** A worker could merge a validation's outputs, and a record with its audit entry, into the message that follows them. By count, that is at least a third of the messages.
+- **Three serial transactions per upload.** One for several uploads needs the admission's disk check to see the uncommitted ones; it reads the view.
+
+I also did not try an etcd watch, or one report per worker for all its attempts. The requests to etcd and the passes' reports were not the limit.
+
+## A question for 1,000 machines
+
+Do six groups keep 0.9 of one group's rate per worker, relative to plain TCP in the same run? `benchmarks/distributed/six-groups.toml` has 996 one-core workers, 4 million rows per group, given centers and one iteration.
+`six-groups-baseline.toml` then runs on one group's machines. Use T = S = 15, `--worker-memory 2400`, and three further machines for etcd and the coordinators. **Neither has been run.**
+
+**Prediction.** With 68 MB/s, `plan` gave 68 s from the seal for six groups and 67 s for one. [The last such run](scaling-with-slices.md) suggests about 1.4 times that, and 5 s more between the passes for six groups.
+I expect 0.90 to 0.95 of one group's rate, with the slowest group deciding, and uploads of 1.5 to 3 minutes on saturated coordinators. Both jobs together should need under 10 minutes after the machines' start.
+With one batch per group, this does not load the coordinators as a full job does.
