@@ -261,3 +261,34 @@ With GFNI, IFMA and VAES, single runs beside other load gave 901 MB/s on 4 cores
 alone take 2.3 core-seconds per GB. So 2.0 is out of reach even without the interpreter, OpenSSL's copies and the allocator. It needs fewer operations in the protocol, or a network stack without copies.
 
 Whole iterations on separate machines were not measured again at their target's size; [pass-tails.md](pass-tails.md#what-stands-in-the-way-of-088) has their limit. [cost-model.md](cost-model.md#calibration-for-engines) projects the night.
+
+## The targets, after cheaper steps
+
+The versions ran alternately on 32 otherwise idle virtual cores of an AMD EPYC without GFNI, after [these changes](follower-steps.md). All runs are listed, in their order. **Every target is still missed.**
+The jobs are of commit f1149844, and were verified. For lack of machine time, **they had fewer rows than the targets' commands**: 1 million instead of 2, and 500,000 instead of 3 million. Smaller jobs have smaller frames.
+
+| Job | | 1244745 | Now | Ratio | Target |
+|---|---|---|---|---|--:|
+| 8 workers | Row-passes per second | 72,000; 74,000; 64,800 | 143,100; 139,400; 132,000 | 1.99; 1.89; 2.04 | 3 |
+| | Core-µs per row-pass | 156; 150; 170 | 181; 182; 197 | | |
+| 48 workers, 2 paused | Row-passes per second | 40,400; 48,400; 37,300 | 53,100; 58,400; 48,800 | 1.31; 1.21; 1.31 | 1.6 |
+| | Core-µs per row-pass | 567; 486; 554 | 406; 394; 448 | | |
+
+The loopback worker ran an earlier state of the same changes, whose leader still kept a step's replies. The first two pairs waited for the host's CPUs, and the third did not.
+
+| One worker of 150 on loopback | 1244745 | Now | Ratio | Target |
+|---|---|---|---|--:|
+| MB/s on 4 cores | 210; 197; 380 | 490; 506; 767 | 2.3; 2.6; 2.0 | 1,800 |
+| MB/s on 8 cores | 209; 195; 368 | 923; 956; 1,431 | 4.4; 4.9; 3.9 | 3,300 |
+| Core-seconds per GB on 8 cores | 7.9; 8.3; 5.1 | 7.6; 7.8; 5.3 | | 2.0 |
+
+These ratios show no gain over the previous section. The benchmark now sends replies as a real follower does, which costs about as much as the changes save. The prototype of 1244745 still sends them together.
+
+| Target | What stands in the way |
+|---|---|
+| 8 workers | 26 of 32 cores are busy, at 182 core-µs per row-pass. Three times needs 148 with all of them busy throughout. |
+| 48 workers | 1244745 already used 21 to 24 cores, so engines add nothing, and this version uses 22 to 23. At that use, 1.6 times needs about 345 core-µs against 406. |
+| Loopback | With GFNI, the transport, the kernel, the field kernels, the seeds and the checksums are 70% of the time, and follow the bytes. Without any interpreter, 5.3 core-seconds per GB would still be about 4. |
+| The night | No run at full size has these changes. With 8 cores, 19,660 MiB, 10 Gbit/s and 5% paused, `plan` **predicts** 25 minutes with masks and 41 without, from given centers. With the loopback benchmark's CPU times it predicts 16 and 30. |
+
+`plan` counts the fewer frames from the programs. Its CPU times were not lowered: the other changes are worth an estimated 50 of its 450 µs per frame, and it already underestimates the full-size run by a sixth.

@@ -43,7 +43,7 @@ So its figures are not comparable with earlier ones. It also leads one of the 96
 
 **An otherwise idle machine without GFNI did not confirm the gain.** Seven variants ran side by side on 28 cores, four times each, in two rounds. All changes together gave a mean of 950 core-ns per row (835 to 1,071),
 against 977 (958 to 1,019). Without the native helpers it was 1,017, without the longer turns 996, with the shorter reads 958, with the old tournament 923, and with the leader's thread 918. Their standard errors are about 30.
-The slower versions ran their last phase while the others had ended, which favors them. So the gain on a full machine is between 3 and 13%.
+A slower version may have run its last phase after others had ended, which would favor it. A third round exceeded its timeout. So the gain on a full machine is not established.
 
 ### The tournament
 
