@@ -23,6 +23,7 @@ from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.shares import ShareStore
 from tests.masks.monitor import MaskMonitor
 from tests.simulation.disk import SimulatedDisk
+from tests.simulation.faults import FaultInjector
 from tests.simulation.runner import run_scenario
 from tests.simulation.scenario import FIRST_CHECKED_SEED, FIRST_CORRUPTION_SEED, Upload, draw_scenario
 from tests.simulation.slicing import use_smallest_slices
@@ -196,8 +197,20 @@ def test_masks_are_usable_after_rotating_pauses(period_seconds):
 
 
 @pytest.mark.parametrize(("period_seconds", "seed"), [(1.0, 0), (5.0, 0), (30.0, 0), (30.0, 13)])
-def test_batches_of_many_slices_use_all_masks_under_rotating_pauses(period_seconds, seed):
-    """A socket buffer holds few frames, so a paused leader keeps some that a resumed worker needs."""
+def test_batches_of_many_slices_use_all_masks_under_rotating_pauses(monkeypatch, period_seconds, seed):
+    """A socket buffer holds few frames, so a paused leader keeps some that a resumed worker needs.
+
+    The two must therefore run at the same time before the seal. A drawn schedule changes with every trace and may not
+    let them (journal/bugs/unreliable-fault-tests.md), so seed 13 has a fixed one.
+    """
+
+    def pause_scheduled_workers(injector, machines):
+        indexes = next(schedule, None)
+        return pause_machines(injector, [injector._cluster.workers[each] for each in indexes] if indexes else machines)
+
+    schedule = iter([(1, 5), (0, 4), (1, 3), (5, 6), (0, 2), (6, 4), (1, 0)] if seed == 13 else [])
+    pause_machines = FaultInjector._pause_machines
+    monkeypatch.setattr(FaultInjector, "_pause_machines", pause_scheduled_workers)
     scenario = create_scenario(
         mode="rotation",
         rotation_seconds=period_seconds,
