@@ -100,3 +100,10 @@ One planted bug, the leases of a partitioned coordinator, took 12 minutes to det
 their scenarios. But the schedule's generator draws the coordinator and the group, so each change of the message trace draws them again. With the plant, 12 of 16 pairs of
 scenario and schedule showed the bug, and the seeds' own schedules no longer did. The regression test had thus silently lost its coverage too.
 Both tests now run the same nine pairs. If these all miss the state, the test of the plant fails, instead of searching 150 other seeds.
+
+## The simulation's limit of CPU time
+
+A schedule could use 60 CPU seconds, to end a callback that never returns. Three schedules of `tests/balance` needed 44 to 58 alone, one of them 54 already at 03aa2834, and two failed beside other tests.
+So the host's speed decided them. Fewer garbage collections saved at most a seventh, which gave no reliable margin.
+The limit now applies while the virtual time is constant. A stuck callback still ends within 60 CPU seconds, and the virtual timeouts are unchanged.
+A schedule that only becomes more expensive no longer fails before pytest's timeout.

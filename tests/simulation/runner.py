@@ -32,7 +32,7 @@ ROTATION_TIMEOUT_SECONDS = 600.0
 """The same under rotating pauses, whose schedules have a network latency of up to 0.12 s."""
 
 CPU_TIMEOUT_SECONDS = 60.0
-"""Ends a callback that never returns."""
+"""Ends a callback that never returns, and callbacks that never let the virtual time advance."""
 TASK_PHASES = {RepairTask: "repair", ValidateTask: "validation", PrepareTask: "preparation"}
 
 
@@ -127,12 +127,18 @@ def _patch_environment(cluster, injector, scenario, seed, mask_monitor):
 
 
 @contextlib.contextmanager
-def _limit_cpu_time():
-    def raise_timeout(*_):
-        raise TimeoutError(f"the schedule has used {CPU_TIMEOUT_SECONDS} CPU seconds")
+def _limit_cpu_time(scheduler):
+    """The virtual timeouts end a schedule whose time advances, so its result is independent of the host's speed."""
+    checked_time, interval_seconds = scheduler.now, CPU_TIMEOUT_SECONDS / 2
 
-    previous_handler = signal.signal(signal.SIGVTALRM, raise_timeout)
-    signal.setitimer(signal.ITIMER_VIRTUAL, CPU_TIMEOUT_SECONDS)
+    def check_progress(*_):
+        nonlocal checked_time
+        if scheduler.now == checked_time:
+            raise TimeoutError(f"the virtual time has been {checked_time} for {interval_seconds} CPU seconds")
+        checked_time = scheduler.now
+
+    previous_handler = signal.signal(signal.SIGVTALRM, check_progress)
+    signal.setitimer(signal.ITIMER_VIRTUAL, interval_seconds, interval_seconds)
     try:
         yield
     finally:
@@ -158,7 +164,7 @@ def run_scenario(scenario, seed, is_verbose=False, prepare_cluster=lambda cluste
     with (
         _patch_environment(cluster, injector, scenario, seed, mask_monitor),
         injector.patch_workers(),
-        _limit_cpu_time(),
+        _limit_cpu_time(scheduler),
     ):
         if scenario.mode == "rotation":
             injector.coverage["rotate_pauses", f"{scenario.rotation_seconds} s"] += 1
