@@ -7,7 +7,6 @@ from unittest import mock
 
 from coded_kmeans.coordinator.scheduling import mover
 from tests.balance.support import GROUP_SIZE, run_job
-from tests.simulation import runner
 
 parser = argparse.ArgumentParser(prog="python -m tests.balance", description=__doc__)
 parser.add_argument("--seed", type=int, default=0)
@@ -32,7 +31,6 @@ def rotate_pauses(cluster, injector, history):
         cluster.scheduler.call_later(1.0, pause_next_worker)
 
 
-runner.CPU_TIMEOUT_SECONDS = 3600.0
 with mock.patch.object(mover, "list_useful_moves", lambda *_: ()) if arguments.no_moves else contextlib.nullcontext():
     history = run_job(
         arguments.seed, (1, arguments.slowdown), arguments.batch_count, arguments.iteration_count, (), rotate_pauses
