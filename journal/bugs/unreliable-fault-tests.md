@@ -18,3 +18,6 @@ State: partly fixed. Harm: hang or crash.
   until the job had ended. Worker 1 lacked only the run that worker 4 had led, whose frames waited in worker 4's send queue. With two others paused, no quorum had the masks, so the batches computed their own.
   Under that schedule 03aa2834 fails in the same way, and under the schedule of 03aa2834 both versions pass. The test now has the latter, with the same assertions.
   **Not fixed:** only a run's leader can send its result, and a replacement preparation would depend on the same pair.
+  `tests/known_issues/test_pauses.py::test_batches_use_masks_although_a_worker_and_a_leader_are_paused_in_turn` has the failing schedule.
+  **Rejected:** counting a member that is still behind towards the masks' quorum. The first batch then waits for the paused leader: the last attempt started at 213 s instead of 185 s.
+  With that leader still paused, the batch was abandoned after 58 s.

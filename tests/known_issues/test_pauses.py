@@ -13,7 +13,7 @@ from tests.masks.test_availability import (
     start_cluster,
     suspend_preparations,
 )
-from tests.masks.test_simulation import create_scenario
+from tests.masks.test_simulation import create_scenario, run_rotation_with_small_buffers
 from tests.simulation import rotation
 from tests.simulation.rotation import batch_failures as batch_failures
 from tests.simulation.rotation import bind_rotation
@@ -37,6 +37,13 @@ def test_pause_abandons_no_batch_whose_masks_a_restart_has_discarded(batch_failu
         with pause_workers(cluster.workers[1:2]):
             cluster.advance_time(2 * STALL_SECONDS)
     assert not batch_failures
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the paused leader has a resumed worker's result")
+def test_batches_use_masks_although_a_worker_and_a_leader_are_paused_in_turn():
+    run = run_rotation_with_small_buffers(30.0, 13, [(1, 5), (0, 4), (1, 6), (8, 4), (1, 3), (4, 6)])
+    check_violations(run.violations)
+    assert not run.list_batches(is_masked=False)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the paused dealers have a new worker's deals")

@@ -196,21 +196,17 @@ def test_masks_are_usable_after_rotating_pauses(period_seconds):
     assert run.count_prepared_objects() == len(run.monitor.opening_attempts)
 
 
-@pytest.mark.parametrize(("period_seconds", "seed"), [(1.0, 0), (5.0, 0), (30.0, 0), (30.0, 13)])
-def test_batches_of_many_slices_use_all_masks_under_rotating_pauses(monkeypatch, period_seconds, seed):
+def run_rotation_with_small_buffers(period_seconds, seed, paused_indexes=()):
     """A socket buffer holds few frames, so a paused leader keeps some that a resumed worker needs.
 
-    The two must therefore run at the same time before the seal. A drawn schedule changes with every trace and may not
-    let them (journal/bugs/unreliable-fault-tests.md), so seed 13 has a fixed one.
+    `paused_indexes` has the workers of the first periods. The later ones are drawn.
     """
 
     def pause_scheduled_workers(injector, machines):
         indexes = next(schedule, None)
         return pause_machines(injector, [injector._cluster.workers[each] for each in indexes] if indexes else machines)
 
-    schedule = iter([(1, 5), (0, 4), (1, 3), (5, 6), (0, 2), (6, 4), (1, 0)] if seed == 13 else [])
-    pause_machines = FaultInjector._pause_machines
-    monkeypatch.setattr(FaultInjector, "_pause_machines", pause_scheduled_workers)
+    schedule, pause_machines = iter(paused_indexes), FaultInjector._pause_machines
     scenario = create_scenario(
         mode="rotation",
         rotation_seconds=period_seconds,
@@ -219,8 +215,17 @@ def test_batches_of_many_slices_use_all_masks_under_rotating_pauses(monkeypatch,
         latency_seconds=0.05,
         socket_buffer_bytes=256,
     )
-    with use_smallest_slices():
-        run = MaskedRun(scenario, seed)
+    with use_smallest_slices(), mock.patch.object(FaultInjector, "_pause_machines", pause_scheduled_workers):
+        return MaskedRun(scenario, seed)
+
+
+@pytest.mark.parametrize(("period_seconds", "seed"), [(1.0, 0), (5.0, 0), (30.0, 0), (30.0, 13)])
+def test_batches_of_many_slices_use_all_masks_under_rotating_pauses(period_seconds, seed):
+    """A resumed worker must run at the same time as each leader. A drawn schedule changes with every trace and may
+    prevent that (journal/bugs/unreliable-fault-tests.md), so seed 13 has a fixed one.
+    """
+    paused_indexes = [(1, 5), (0, 4), (1, 3), (5, 6), (0, 2), (6, 4), (1, 0)] if seed == 13 else []
+    run = run_rotation_with_small_buffers(period_seconds, seed, paused_indexes)
     assert not run.violations and not run.list_batches(is_masked=False)
     assert run.count_prepared_objects() == len(run.monitor.opening_attempts) > len(run.list_batches(is_masked=True))
 
