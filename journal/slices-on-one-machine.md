@@ -108,3 +108,19 @@ It **matched centralized Lloyd**. The coordinator logged no abandoned attempt an
 
 The traffic is 2.5 times that of the lockstep run on 800,000 rows in [checks-cost.md](checks-cost.md).
 Of each row-pass's bytes, the slices' pads take 20.1 kB, and the update and transfers 2.7 kB.
+
+## 300 local workers with release 0.5.0
+
+```sh
+coded-kmeans benchmark --workers 300 --privacy-threshold 15 --fault-threshold 15 --rows 100000 --holders 13 \
+    --iterations 2 --paused-workers 15 --pause-seconds 5 --seed 20270110
+```
+
+Commit 1a495471 and 1244745 ran alternately on 32 otherwise idle virtual cores of an AMD EPYC. The first run waited for the host's CPUs.
+
+| Seconds | The command | Uploads | From the seal to the last download | Updates |
+|---|---|---|---|---|
+| 1a495471, all verified | 257; 198; 208 | 52; 49; 49 | 165; 111; 124 | 3.9 to 9.0 |
+| 1244745 | Ended after 330, three times | | | |
+
+The runs of 1244745 left no output, so there is no ratio. An earlier run of 9b9d3660 with 40 holders on only 12 cores failed at its seal, which 67adc2a7 addresses.
