@@ -127,8 +127,12 @@ I also did not try an etcd watch, or one report per worker for all its attempts.
 ## A question for 1,000 machines
 
 Do six groups keep 0.9 of one group's rate per worker, relative to plain TCP in the same run? `benchmarks/distributed/six-groups.toml` has 996 one-core workers, 4 million rows per group, given centers and one iteration.
-`six-groups-baseline.toml` then runs on one group's machines. Use T = S = 15, `--worker-memory 2400`, and three further machines for etcd and the coordinators. **Neither has been run.**
+`six-groups-baseline.toml` then runs on one group's machines. Use T = S = 15, `--worker-memory 2400`, and three further machines for etcd and the coordinators.
 
 **Prediction.** With 68 MB/s, `plan` gave 68 s from the seal for six groups and 67 s for one. [The last such run](scaling-with-slices.md) suggests about 1.4 times that, and 5 s more between the passes for six groups.
 I expect 0.90 to 0.95 of one group's rate, with the slowest group deciding, and uploads of 1.5 to 3 minutes on saturated coordinators. Both jobs together should need under 10 minutes after the machines' start.
 With one batch per group, this does not load the coordinators as a full job does.
+
+**The set-up, decided before the run.** Starting 999 machines would take 11 minutes, which is 180 core-hours before any job. So the workers run four to a machine, on 249 machines with four cores, and the baseline on 42 of them.
+Each of three further machines has two cores, an etcd member and a coordinator. All run the wheel. `plan` of 0f6f4e4d gives 59.1 s from the seal for six groups and 58.8 s for one: 30.2 s, 4 s and 24.7 s.
+A rehearsal on seven machines first checks the commands.

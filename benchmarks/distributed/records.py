@@ -45,7 +45,7 @@ def read_events(directory):
 class Worker:
     index: int
     group_index: int
-    core_count: int
+    core_count: float
     plain_bytes_per_second: float
     samples: np.ndarray
     """With the columns of sample_host.py."""
@@ -59,8 +59,9 @@ class Worker:
         return any(first < end and start < last for first, last in self.pauses)
 
 
-def read_pauses(directory, pause_seconds):
-    times = [float(line.split()[0]) for path in directory.glob("pauses.log*") for line in read_lines(path)]
+def read_pauses(directory, worker_index, pause_seconds):
+    lines = [line.split(" paused ") for path in directory.glob("pauses.log*") for line in read_lines(path)]
+    times = [float(prefix.split()[0]) for prefix, indexes in lines if worker_index in json.loads(indexes)]
     return [(time, time - time % pause_seconds + pause_seconds) for time in times]
 
 
@@ -75,14 +76,17 @@ def read_plain_rates(directory):
 
 
 def read_workers(directory, events, rates, pause_seconds):
-    """Return the workers of `rates` by index. Each host has at most one."""
+    """Return the workers of `rates` by index. Those of one host get equal parts of its cores and its samples."""
     workers = {}
     for event in events:
         for index in rates.keys() & event.get("workers", ()) if event["kind"] == "host" else ():
             (path,), (group_index, rate) = (directory / event["host"]).glob("samples.csv*"), rates[index]
             samples = np.genfromtxt(read_lines(path), delimiter=",", names=True)
-            pauses = read_pauses(path.parent, pause_seconds)
-            workers[index] = Worker(index, group_index, event["core_count"], rate, samples, pauses)
+            for column in set(samples.dtype.names) - {"time", "is_paused"}:
+                samples[column] /= len(event["workers"])
+            core_count = event["core_count"] / len(event["workers"])
+            pauses = read_pauses(path.parent, index, pause_seconds)
+            workers[index] = Worker(index, group_index, core_count, rate, samples, pauses)
     return dict(sorted(workers.items()))
 
 

@@ -73,3 +73,14 @@ def test_only_complete_downloads_of_the_reference_pass(verify, workload, has_ini
     wrong_events[0]["label_digests"]["part-0-1"] = "0" * 64
     wrong_events[4]["quantized_centers"][3][31] += 1
     assert verify.compare_downloads(workload, iterations, wrong_events) == [(0, 1), (1, 2), (2, 2)]
+
+
+def test_workers_of_one_host_share_its_samples_but_not_its_pauses(verify, tmp_path):
+    (host_directory := tmp_path / "host").mkdir()
+    (host_directory / "samples.csv").write_text("time,sent_bytes\n10,0\n20,600\n")
+    (host_directory / "pauses.log").write_text("15.001 interval 3: paused [7]\n")
+    events = [{"kind": "host", "host": "host", "workers": [2, 7], "core_count": 4}]
+    workers = importlib.import_module("records").read_workers(tmp_path, events, {2: (0, 1e6), 7: (1, 1e6)}, 5.0)
+    assert [each.core_count for each in workers.values()] == [2, 2]
+    assert [each.compute_rates("sent_bytes", [10, 20])[0] for each in workers.values()] == [30, 30]
+    assert [each.is_paused(16, 17) for each in workers.values()] == [False, True]
