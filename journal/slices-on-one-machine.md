@@ -124,3 +124,12 @@ Commit 1a495471 and 1244745 ran alternately on 32 otherwise idle virtual cores o
 | 1244745 | Ended after 330, three times | | | |
 
 The runs of 1244745 left no output, so there is no ratio. An earlier run of 9b9d3660 with 40 holders on only 12 cores failed at its seal, which 67adc2a7 addresses.
+
+### 40 holders and 20 iterations
+
+The wheel of 0f6f4e4d then ran the same command **once** with `--iterations 20`, the default 40 holders and seed 0, outside the checkout, on 32 nearly idle virtual cores of an Intel Xeon.
+**The centers and labels of all 20 iterations matched centralized Lloyd**, and no worker restarted.
+
+| Uploads | From the seal to the last download | Passes: the first; the others; the last | Updates | Downloads | Batches; repeated runs |
+|--:|--:|--:|--:|--:|--:|
+| 76 s | 572 s | 40; 20 to 27; 13 s | 2.4 to 4.2 s | 21 s | 126; 348 |
