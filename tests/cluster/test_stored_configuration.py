@@ -9,17 +9,15 @@ import numpy as np
 import pytest
 
 from coded_kmeans import Client, CodedKMeansError, InvalidInputError, RefusedError
-from coded_kmeans.api.config import WorkerConfig, load_config
 from coded_kmeans.api.configuration import Configuration, ConfigurationError
 from coded_kmeans.cluster.configuration_check import check_stored_configurations
 from coded_kmeans.cluster.directory import initialize_cluster
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.cluster.readiness import wait_until_ready
 from coded_kmeans.net.interface import Identity
-from coded_kmeans.service.configuration_file import load_cluster
 from coded_kmeans.service.configuration_guard import ConfigurationGuard
 from tests.cli.support import CommandRunner, wait_until, write_inputs
-from tests.support.configuration import edit_config, read_files
+from tests.support.configuration import edit_config, load_worker_files, read_files
 
 CONFIGURATION = Configuration(
     cluster_id="id", privacy_threshold=1, fault_threshold=1, group_size=6, group_count=1, worker_count=7
@@ -32,11 +30,6 @@ def directory(tmp_path):
     options = {"worker_count": 9, "privacy_threshold": 1, "fault_threshold": 1, "group_size": 4}
     initialize_cluster(tmp_path / "cluster", holders=["a"], **options)
     return tmp_path / "cluster"
-
-
-def load_worker_files(directory):
-    path = directory / "workers/0/config.toml"
-    return load_cluster(path, load_config(path, WorkerConfig))[1]
 
 
 @pytest.mark.parametrize(

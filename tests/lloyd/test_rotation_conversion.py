@@ -13,17 +13,11 @@ from coded_kmeans.fields.prime import PRIME, PRIME_BITS, PRIME_FIELD
 from coded_kmeans.mpc.conversion.to_binary import choose_code, compute_offsets, convert_to_binary
 from tests.support.circuits import evaluate_bits
 from tests.support.protocol import Faults, Input, Network
-from tests.support.sharing import extract_bits, open_shares, share_secrets
+from tests.support.sharing import create_values, extract_bits, open_shares, share_secrets
 
 MAIN_GROUP = GroupParameters(150, 15, 15, 2)
 CODE = RotationCode(MAIN_GROUP)
 SIZE = ROTATION_PERIOD * LANE_COUNT
-
-
-def create_values(generator, bit_count, *shape):
-    values = generator.integers(2**bit_count - 1, size=(*shape, LANE_COUNT), dtype=np.uint64)
-    values[..., 0], values[..., 1] = 0, 2**bit_count - 2
-    return values
 
 
 @pytest.mark.parametrize("delay", [0, 1, 57, 255, 256, 257, 511])

@@ -15,16 +15,10 @@ from coded_kmeans.mpc.runtime.session import ProtocolError
 from coded_kmeans.mpc.slices.messages import RunSchedule
 from tests.masks.support import bind_conversion, bind_preparation, check_corrupted_preparations, prepare_objects
 from tests.support.protocol import ALL_FAULTS, Faults, Network
-from tests.support.sharing import SEEDS, draw_groups, extract_bits, open_shares, share_secrets
+from tests.support.sharing import SEEDS, create_values, draw_groups, extract_bits, open_shares, share_secrets
 
 MAIN_GROUP, SMALL_GROUP = GroupParameters(150, 15, 15, 2), GroupParameters(9, 2, 1, 2)
 PAUSES = Faults(max_delay_ticks=4, duplicate_probability=0.1, pause_seconds=0.15, late_positions=(1,))
-
-
-def create_values(generator, bit_count, *shape):
-    values = generator.integers(2**bit_count - 1, size=(*shape, LANE_COUNT), dtype=np.uint64)
-    values[..., 0], values[..., 1] = 0, 2**bit_count - 2
-    return values
 
 
 def convert_values(network, mask_format, objects, values, mask_count=1):

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from coded_kmeans import InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.api.cluster_requests import ClusterStatus, GetClusterStatus
-from coded_kmeans.api.config import Profile, WorkerConfig, load_config
+from coded_kmeans.api.config import Profile, load_config
 from coded_kmeans.api.configuration import Configuration, ConfigurationError
 from coded_kmeans.api.reconfiguration_requests import ConfigurationCopy
 from coded_kmeans.api.signed_configuration import encode_configuration
@@ -21,10 +21,9 @@ from coded_kmeans.cluster.directory_writer import write_config
 from coded_kmeans.errors import ShapeReplacedError
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_key_revocation_id
-from coded_kmeans.service.configuration_file import load_cluster
 from coded_kmeans.service.configuration_guard import ConfigurationGuard
 from coded_kmeans.service.current_configuration import CurrentConfiguration
-from tests.support.configuration import edit_config
+from tests.support.configuration import edit_config, load_worker_files
 
 
 @pytest.fixture
@@ -127,11 +126,6 @@ def test_administrator_accepts_only_a_consent_that_a_valid_key_of_a_holder_signe
             load_consent(path, tmp_path / "ca.crt", ())
     with pytest.raises(InvalidInputError, match="not the certificate of a holder"):
         create_consent(load_profile(tmp_path, "admin"), cluster, 1)
-
-
-def load_worker_files(directory):
-    path = directory / "workers/0/config.toml"
-    return load_cluster(path, load_config(path, WorkerConfig))[1]
 
 
 @pytest.mark.parametrize("kept_path", ["workers/0/config.stored", "workers/0/data/config.stored"])

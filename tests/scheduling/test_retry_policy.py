@@ -20,7 +20,7 @@ from coded_kmeans.coordinator.scheduling.retry_policy import (
 )
 
 SIZE, QUORUM = 150, 135
-FAULTY, VICTIM = 77, 140
+FAULTY, RECEIVER = 77, 140
 ATTEMPT_LIMIT = 300
 
 
@@ -98,28 +98,28 @@ def report_self_check(_, participants):
     return {FAULTY: FAULTY} if FAULTY in participants else {}
 
 
-def report_dealer_with_one_victim(_, participants):
-    """It moves on to another victim if the first one is absent."""
-    victim = VICTIM if VICTIM in participants else participants[-1]
-    return dict.fromkeys(participants[:5], victim) if FAULTY in participants else {}
+def report_dealer_with_one_receiver(_, participants):
+    """It moves on to another receiver if the first one is absent."""
+    receiver = RECEIVER if RECEIVER in participants else participants[-1]
+    return dict.fromkeys(participants[:5], receiver) if FAULTY in participants else {}
 
 
-def report_dealer_with_random_victims(run, participants):
-    victim = Random(run.attempt_count).choice(participants)
-    return dict.fromkeys(participants[:5], victim) if FAULTY in participants else {}
+def report_dealer_with_random_receivers(run, participants):
+    receiver = Random(run.attempt_count).choice(participants)
+    return dict.fromkeys(participants[:5], receiver) if FAULTY in participants else {}
 
 
 def report_faulty_receiver(run, participants):
-    return {FAULTY: VICTIM if run.attempt_count % 5 else None} if FAULTY in participants else {}
+    return {FAULTY: RECEIVER if run.attempt_count % 5 else None} if FAULTY in participants else {}
 
 
-def report_receiver_with_random_victims(run, participants):
+def report_receiver_with_random_receivers(run, participants):
     """For example a leader in whose memory the replies change."""
     return {FAULTY: Random(run.attempt_count).choice(participants[-3:])} if FAULTY in participants else {}
 
 
-def report_leader_with_one_victim(_, participants):
-    return {VICTIM: FAULTY} if FAULTY in participants and VICTIM in participants else {}
+def report_leader_with_one_receiver(_, participants):
+    return {RECEIVER: FAULTY} if FAULTY in participants and RECEIVER in participants else {}
 
 
 def report_unlocated_fault(_, participants):
@@ -131,10 +131,10 @@ def report_garbage(_, participants):
 
 
 MISLEADING_FAULTS = [
-    report_dealer_with_one_victim,
-    report_dealer_with_random_victims,
+    report_dealer_with_one_receiver,
+    report_dealer_with_random_receivers,
     report_faulty_receiver,
-    report_receiver_with_random_victims,
+    report_receiver_with_random_receivers,
     report_unlocated_fault,
 ]
 
@@ -205,7 +205,7 @@ def test_faulty_leader_is_not_made_to_lead_while_s_workers_are_down():
 
 @pytest.mark.parametrize("down_count", [0, 14])
 @pytest.mark.parametrize(
-    "get_reports", [report_faulty_receiver, report_receiver_with_random_victims, report_leader_with_one_victim]
+    "get_reports", [report_faulty_receiver, report_receiver_with_random_receivers, report_leader_with_one_receiver]
 )
 def test_one_reporter_makes_nobody_a_suspect(get_reports, down_count):
     run = Run(get_reports, down_count=down_count)
@@ -232,11 +232,11 @@ def test_successive_tasks_narrow_the_omissions_down_to_the_faulty_worker(get_rep
     assert (run.attempt_count, run.omitted, run.verdicts) == (2, {FAULTY}, [])
 
 
-def test_transient_fault_in_the_attempt_without_the_faulty_dealer_does_not_exclude_its_victim():
-    transient_reports = [{VICTIM: VICTIM}]
+def test_transient_fault_in_the_attempt_without_the_faulty_dealer_does_not_exclude_its_receiver():
+    transient_reports = [{RECEIVER: RECEIVER}]
 
     def get_reports(run, participants):
-        return report_dealer_with_one_victim(run, participants) or (
+        return report_dealer_with_one_receiver(run, participants) or (
             transient_reports.pop() if transient_reports else {}
         )
 
@@ -249,12 +249,14 @@ def test_suspect_is_not_excluded_while_a_worker_that_the_group_could_spare_was_n
     policy, slacks = RetryPolicy(True), [Slack(range(1, SIZE), 15, range(SIZE))]
     for _ in range(100):
         omitted = policy.choose_omitted(slacks)
-        if VICTIM in omitted:
+        if RECEIVER in omitted:
             return
-        verdict = policy.record_failure(Failure("inconsistent", "", reports={1: VICTIM, 2: VICTIM}), slacks, omitted)
+        verdict = policy.record_failure(
+            Failure("inconsistent", "", reports={1: RECEIVER, 2: RECEIVER}), slacks, omitted
+        )
         assert not isinstance(verdict, Exclude)
         if verdict:
-            policy.record_restoration(VICTIM)
+            policy.record_restoration(RECEIVER)
     pytest.fail("no attempt omitted the suspect")
 
 
@@ -262,9 +264,9 @@ def test_suspect_without_inputs_is_released_when_no_other_worker_can_be_omitted(
     """Exactly a quorum of other workers holds the inputs, so the attempt that omits the suspect is the only remedy."""
     policy, slacks = RetryPolicy(True), [Slack(range(QUORUM), 0, range(SIZE))]
     for _ in range(SUSPECT_COUNT + RETEST_COUNT):
-        if policy.record_failure(Failure("inconsistent", "", reports={VICTIM: VICTIM}), slacks, ()):
-            policy.record_restoration(VICTIM)
-            assert policy.tested_worker == VICTIM
+        if policy.record_failure(Failure("inconsistent", "", reports={RECEIVER: RECEIVER}), slacks, ()):
+            policy.record_restoration(RECEIVER)
+            assert policy.tested_worker == RECEIVER
     assert policy.tested_worker is None
 
 
@@ -281,7 +283,7 @@ def test_faulty_worker_neither_rejects_unvalidated_inputs_nor_is_blamed_for_them
 
 def test_located_shares_of_unvalidated_inputs_stay_omitted():
     def get_reports(_, participants):
-        wrong_workers = [index for index in (FAULTY, VICTIM, 9) if index in participants]
+        wrong_workers = [index for index in (FAULTY, RECEIVER, 9) if index in participants]
         return {participants[0]: wrong_workers[0]} if wrong_workers else {}
 
     run = Run(get_reports, is_validated=False)

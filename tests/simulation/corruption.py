@@ -119,27 +119,27 @@ class CorruptionInjector(FaultInjector):
         index = self._choose_worker_index() if index is None else index
         return self._corrupt_permanently("sent", index, lambda stage, _: stage not in ("prepare", "deal"))
 
-    def corrupt_dealer(self, index=None, victim=None):
+    def corrupt_dealer(self, index=None, receiver=None):
         """The shares that it deals to one worker are wrong, which makes that worker look faulty to all others."""
         if index is None:
-            index, victim = self._random.sample(self._random.choice(self._cluster.read_groups()), 2)
-        return self._corrupt_permanently("sent", index, lambda stage, peer: stage == "deal" and peer == victim)
+            index, receiver = self._random.sample(self._random.choice(self._cluster.read_groups()), 2)
+        return self._corrupt_permanently("sent", index, lambda stage, peer: stage == "deal" and peer == receiver)
 
-    def _corrupt_role(self, role, index, victim):
+    def _corrupt_role(self, role, index, receiver):
         index = self._choose_worker_index() if index is None else index
-        return self._corrupt_permanently("sent", index, lambda each, peer: each == role and victim in (None, peer))
+        return self._corrupt_permanently("sent", index, lambda each, peer: each == role and receiver in (None, peer))
 
-    def corrupt_leader(self, index=None, victim=None):
-        """Its dealings to `victim`, or to all workers, change after its own check."""
-        return self._corrupt_role("leader", index, victim)
+    def corrupt_leader(self, index=None, receiver=None):
+        """Its dealings to `receiver`, or to all workers, change after its own check."""
+        return self._corrupt_role("leader", index, receiver)
 
-    def corrupt_follower(self, index=None, victim=None):
+    def corrupt_follower(self, index=None, receiver=None):
         """Its replies are wrong. Only one leader sees each."""
-        return self._corrupt_role("follower", index, victim)
+        return self._corrupt_role("follower", index, receiver)
 
-    def corrupt_anchor(self, index=None, victim=None):
-        """Its pads for `victim`, or for all workers, change after its own check."""
-        return self._corrupt_role("anchor", index, victim)
+    def corrupt_anchor(self, index=None, receiver=None):
+        """Its pads for `receiver`, or for all workers, change after its own check."""
+        return self._corrupt_role("anchor", index, receiver)
 
     def corrupt_receiver(self, index=None):
         """Some of the messages that it receives change in its memory, so that it points at healthy senders."""

@@ -15,7 +15,7 @@ from tests.simulation.runner import run_scenario
 from tests.simulation.scenario import FIRST_CORRUPTION_SEED, Fault, draw_scenario
 
 GROUP = GroupParameters(7, 1, 1, 2)
-FAULTY, VICTIM = 2, 4
+FAULTY, RECEIVER = 2, 4
 SLICE_COUNTS = (1, GROUP.quorum)
 
 
@@ -125,9 +125,9 @@ def test_faulty_leader_does_not_lead_every_attempt_while_s_workers_are_down():
 
 
 @pytest.mark.parametrize(
-    ("kind", "victim"), [("corrupt_leader", VICTIM), ("corrupt_anchor", None), ("corrupt_anchor", VICTIM)]
+    ("kind", "receiver"), [("corrupt_leader", RECEIVER), ("corrupt_anchor", None), ("corrupt_anchor", RECEIVER)]
 )
-def test_faulty_leader_or_anchor_makes_no_healthy_worker_a_suspect(kind, victim):
-    history = run_job(lambda injector: getattr(injector, kind)(FAULTY, victim), GROUP.quorum, first_leader=FAULTY)
+def test_faulty_leader_or_anchor_makes_no_healthy_worker_a_suspect(kind, receiver):
+    history = run_job(lambda injector: getattr(injector, kind)(FAULTY, receiver), GROUP.quorum, first_leader=FAULTY)
     assert history.failures and all(set(failure.reports.values()) == {FAULTY} for failure in history.failures)
     assert history.suspect_workers | history.repaired_workers <= {FAULTY}

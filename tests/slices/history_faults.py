@@ -22,7 +22,7 @@ FAULT_KINDS = (
     "lose_outbound_frame",
     "lose_inbound_frame",
 )
-"""Each is a method of `Victim`: a generator that starts the fault, yields once, and ends it."""
+"""Each is a method of `FaultTarget`: a generator that starts the fault, yields once, and ends it."""
 MODES = ("permanent", "zombie", "no slack")
 """The fault ends after the batch; or when a further run has started; or, with S other workers down, after a while."""
 MAXIMUM_FAULT_SECONDS = 12.0
@@ -44,7 +44,7 @@ class Case(NamedTuple):
         return cluster
 
 
-class Victim:
+class FaultTarget:
     def __init__(self, cluster, position):
         self._cluster, self._position, self._machine = cluster, position, cluster.workers[position]
         self._random = cluster.scheduler.random
@@ -163,7 +163,7 @@ def list_points(group, block_count, has_stored_masks=False):
 
 
 def record_history(case, down_count=0):
-    """Return the history of `case`. The first worker to reach its point is the victim.
+    """Return the history of `case`. The first worker to reach its point is the fault's target.
 
     In the modes with slack, `down_count` other workers are down from the start.
     """
@@ -178,7 +178,7 @@ def record_history(case, down_count=0):
         nonlocal run_count
         run_count += point[0] == "run started"
         if point == case.point and not faults:
-            faults.append(getattr(Victim(cluster, position), case.kind)())
+            faults.append(getattr(FaultTarget(cluster, position), case.kind)())
             scheduler.call_later(0, next, faults[0])
             if case.mode != "permanent":
                 seconds = MAXIMUM_FAULT_SECONDS * (1 if case.mode == "zombie" else random.random())

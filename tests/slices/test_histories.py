@@ -18,7 +18,15 @@ from coded_kmeans.mpc.slices.pads import PadTable
 from coded_kmeans.net.mesh import Mesh
 from tests.slices.history import START_SECONDS, RecordedCluster
 from tests.slices.history_checker import check_history
-from tests.slices.history_faults import FAULT_KINDS, MODES, Case, Victim, list_points, observe_points, record_history
+from tests.slices.history_faults import (
+    FAULT_KINDS,
+    MODES,
+    Case,
+    FaultTarget,
+    list_points,
+    observe_points,
+    record_history,
+)
 
 SMALL_GROUP, LARGE_GROUP = GroupParameters(6, 1, 1, 2), GroupParameters(9, 2, 2, 2)
 OTHER_GROUPS = [GroupParameters(4, 1, 1), LARGE_GROUP, GroupParameters(7, 1, 2)]
@@ -65,7 +73,7 @@ def test_faults_in_batches_of_several_epochs(group, mode):
 
 @pytest.mark.parametrize("kind", FAULT_KINDS)
 def test_fault_while_a_site_is_down(kind):
-    """With S > T, the site's T workers are down from the start, and the victim uses the remaining slack."""
+    """With S > T, the site's T workers are down from the start, and the fault's target uses the remaining slack."""
     points = list_points(SITE_GROUP, 4)
     for index, mode in enumerate(("permanent", "zombie")):
         point = points[(3 * FAULT_KINDS.index(kind) + 17 * index) % len(points)]
@@ -106,7 +114,7 @@ def test_concurrent_batches_finish_after_all_their_runs_have_lost_frames(seed):
 def measure_backlogs(batch_count):
     """Return the bytes that the peers hold for a paused worker, at their peak during each batch."""
     cluster, peak_sizes = RecordedCluster(SMALL_GROUP, 2), [0] * batch_count
-    cluster.fabric.socket_buffer_bytes, pause = 256, Victim(cluster, 0).pause()
+    cluster.fabric.socket_buffer_bytes, pause = 256, FaultTarget(cluster, 0).pause()
 
     def measure_backlog(*_):
         connections = [each for each in cluster.fabric.connections if each._is_mesh and each.peer.name == "0"]
@@ -263,7 +271,7 @@ def test_checker_detects_planted_bug(monkeypatch, plant_bug, expected_pattern):
 
     def handle_point(point, position):
         if point == ("step", len(cluster.history.program.exchanges) - 2) and not cluster.history.pauses:
-            next(Victim(cluster, position).pause())
+            next(FaultTarget(cluster, position).pause())
 
     observe_points(cluster, handle_point)
     history = cluster.run(batch_count=2, interval_seconds=10.0)

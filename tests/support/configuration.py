@@ -1,8 +1,11 @@
-"""Temporary edits of configuration files."""
+"""Reads and temporary edits of configuration files."""
 
 from contextlib import contextmanager
 
 import msgspec
+
+from coded_kmeans.api.config import WorkerConfig, load_config
+from coded_kmeans.service.configuration_file import load_cluster
 
 
 @contextmanager
@@ -17,3 +20,8 @@ def edit_config(path, **changes):
 
 def read_files(directory, pattern="*"):
     return {path: path.read_bytes() for path in directory.rglob(pattern) if path.is_file()}
+
+
+def load_worker_files(directory):
+    path = directory / "workers/0/config.toml"
+    return load_cluster(path, load_config(path, WorkerConfig))[1]

@@ -63,3 +63,9 @@ def extract_bits(embedded):
     bits = extract_lanes(embedded)
     np.testing.assert_array_equal(embed_bits(bits), embedded)
     return bits
+
+
+def create_values(generator, bit_count, *shape):
+    values = generator.integers(2**bit_count - 1, size=(*shape, LANE_COUNT), dtype=np.uint64)
+    values[..., 0], values[..., 1] = 0, 2**bit_count - 2
+    return values

@@ -3,8 +3,9 @@ from datetime import UTC, datetime, timedelta
 
 from msgspec.structs import replace
 
+from coded_kmeans.api.migrations import decode_commit
 from coded_kmeans.api.records import encode_record, format_job_name
-from coded_kmeans.coordinator.state.catalog import format_commit_key
+from coded_kmeans.coordinator.state.catalog import format_commit_key, format_data_prefix
 
 CUTOFF = datetime.now(UTC).replace(hour=0, minute=0, second=0, microsecond=0) + timedelta(days=30)
 
@@ -30,9 +31,10 @@ def age_job(cluster, job_id, hours):
         job, revision = await catalog.read_job(job_id)
         keys = [key for key in ("cutoff", "created_at", "sealed_at", "ended_at") if getattr(job, key)]
         job = replace(job, **{key: getattr(job, key) - 3600 * hours for key in keys})
+        entries = await catalog.store.get_range(format_data_prefix(job_id, "commit/"))
         commits = {
             format_commit_key(job_id, commit.iteration): replace(commit, ended_at=job.ended_at)
-            for commit in await catalog.read_commits(job)
+            for commit in (decode_commit(entry.value, job) for entry in entries)
             if commit.ended_at
         }
         assert await catalog.write_job(job, revision, commits)

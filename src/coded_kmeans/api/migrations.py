@@ -1,6 +1,7 @@
 """Conversion of the job records that earlier releases stored, where a field's default cannot express it.
 
-Other modules read the versions of snapshots and of the client's files, and `JobParameters.seeding_version`.
+`records.decode_record` adds `seeding_version` to older jobs. Other modules branch on that field, and on the versions of
+snapshots and of the client's files.
 """
 
 import msgspec

@@ -12,7 +12,3 @@ FRAME_PREFIX = struct.Struct("<II")
 
 def get_frame_size(header: bytes, payload: Buffer) -> int:
     return FRAME_PREFIX.size + len(header) + len(payload)
-
-
-def encode_frame(header: bytes, payload: Buffer) -> bytes:
-    return b"".join((FRAME_PREFIX.pack(len(header), len(payload)), header, payload))

@@ -1,4 +1,4 @@
-"""Checks that a group can give up the shares of one of its members."""
+"""Checks that a group can lose the shares of one of its members."""
 
 from collections.abc import Iterator
 

@@ -9,8 +9,8 @@ import msgspec
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.messages import Groups
-from coded_kmeans.api.migrations import decode_commit, is_result_obsolete
-from coded_kmeans.api.records import Commit, JobRecord, Manifest, decode_record, encode_record
+from coded_kmeans.api.migrations import is_result_obsolete
+from coded_kmeans.api.records import JobRecord, Manifest, decode_record, encode_record
 from coded_kmeans.api.requests import TaskKind
 from coded_kmeans.coordinator.waiting import ChangeSignal
 from coded_kmeans.errors import InvalidInputError, NotFoundError
@@ -350,10 +350,6 @@ class Catalog:
     async def read_manifests(self, job_id: str) -> tuple[Manifest, ...]:
         manifests = await self.read_records(format_data_prefix(job_id, "manifest/"), Manifest)
         return tuple(sorted(manifests, key=lambda manifest: manifest.sequence))
-
-    async def read_commits(self, job: JobRecord) -> tuple[Commit, ...]:
-        entries = await self.store.get_range(format_data_prefix(job.job_id, "commit/"))
-        return tuple(decode_commit(entry.value, job) for entry in entries)
 
     async def read_results(self, prefix: str) -> list[TaskResult]:
         return decode_results(await self.store.get_range(prefix))[0]
