@@ -34,7 +34,7 @@ from coded_kmeans.coordinator.state.catalog import Placement
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.lloyd.commitment import get_staged_format
 from coded_kmeans.lloyd.layout import ShareLayout
-from coded_kmeans.mpc.runtime.messages import encode_mask
+from coded_kmeans.mpc.runtime.messages import encode_bitmap
 from coded_kmeans.net.interface import Identity
 
 HOLDERS = [f"holder{index}" for index in range(72)]
@@ -50,7 +50,7 @@ class MockCluster:
         self._directory, self._config, self._options = directory, config, options
         self._data = SyntheticData(0, options.rows, len(HOLDERS), 32, 64)
         self._layout = ShareLayout(config.group, self._data.create_job(options.iterations).parameters)
-        self._encoding = Encoding("0" * 44, encode_mask((1 << config.group_size) - 1))
+        self._encoding = Encoding("0" * 44, encode_bitmap((1 << config.group_size) - 1))
         self.job_id = secrets.token_hex(8)
         self.durations = defaultdict[str, list[float]](list)
         self.processes, self._pipes, self.timeout_count = [], [], 0

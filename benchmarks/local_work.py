@@ -29,7 +29,7 @@ from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment, PivotDecision, PivotReport
 from coded_kmeans.mpc.runtime.execution import run_program
-from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealDecision, Report, decode_mask
+from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealDecision, Report, decode_bitmap
 from coded_kmeans.mpc.runtime.session import PREFIX_BYTES, TAG_BYTES, Payload, Result, Session
 from coded_kmeans.mpc.slices.agreement import SliceReport, count_epoch_slices
 from coded_kmeans.mpc.slices.anchors import CHECKSUM_STAGE
@@ -129,7 +129,7 @@ class EchoChannel:
             self._schedule_runs(report)
         elif isinstance(report, PivotReport):
             self._assign_pivots(report)
-        elif decode_mask(report.dealers).bit_count() == self.group.size:
+        elif decode_bitmap(report.dealers).bit_count() == self.group.size:
             self.session.add_decision(DealDecision(DEAL_STEP, tuple(range(self.group.quorum))))
 
     def _assign_pivots(self, report: PivotReport) -> None:
@@ -137,7 +137,7 @@ class EchoChannel:
         if not report.owners:
             self._pivot_counts = Counter(owners)
             self.session.add_decision(PivotAssignment(report.step, owners))
-        elif decode_mask(report.owners[0]).bit_count() == len(self._pivot_counts):
+        elif decode_bitmap(report.owners[0]).bit_count() == len(self._pivot_counts):
             self.session.add_decision(PivotDecision(report.step, (0,) * len(owners)))
 
     def _schedule_runs(self, report: SliceReport) -> None:
@@ -149,10 +149,10 @@ class EchoChannel:
             add_decision(RunSchedule(report.step, dict.fromkeys(self._epoch_runs, ()), {}, {}, ()))
         anchors = tuple(range(count_anchor_sets(group) * group.privacy_threshold))
         for epoch, dealers in report.dealers.items():
-            if decode_mask(dealers).bit_count() == group.size and epoch not in self._agreed_epochs:
+            if decode_bitmap(dealers).bit_count() == group.size and epoch not in self._agreed_epochs:
                 self._agreed_epochs.add(epoch)
                 add_decision(RunSchedule(report.step, {}, {epoch: anchors}, self._epoch_runs[epoch], ()))
-        if decode_mask(report.results).bit_count() == report.slice_count:
+        if decode_bitmap(report.results).bit_count() == report.slice_count:
             add_decision(RunSelection(report.step, tuple(each for runs in self._epoch_runs.values() for each in runs)))
 
     def create_seed(self, receiver: int, tag: bytes) -> bytes:

@@ -23,7 +23,7 @@ from coded_kmeans.api.config import ClusterConfig, WorkerConfig, load_config
 from coded_kmeans.api.objects import ObjectKind, format_object_name
 from coded_kmeans.api.record_versions import compute_copy_digest
 from coded_kmeans.api.tasks import AssignTask, TransferTask, ValidateTask
-from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealDecision, DealReport, InputDecision, encode_mask
+from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealDecision, DealReport, InputDecision, encode_bitmap
 from coded_kmeans.mpc.slices.agreement import SliceReport
 from coded_kmeans.mpc.slices.messages import RunSchedule, RunSelection
 from coded_kmeans.net.interface import Buffer, Connection, Identity
@@ -96,7 +96,7 @@ class MockChannel(WorkerAttempt):
     def _encode_dealers(self, count: int) -> bytes:
         """Each worker receives the deals in another order."""
         dealers = ((1 << count) - 1) << self._position
-        return encode_mask((dealers | dealers >> self._size) & ((1 << self._size) - 1))
+        return encode_bitmap((dealers | dealers >> self._size) & ((1 << self._size) - 1))
 
     def _is_urgent(self, previous_count: int, count: int) -> bool:
         return previous_count < self._quorum <= count or previous_count < self._size == count
@@ -120,7 +120,7 @@ class MockChannel(WorkerAttempt):
                 if run_id in attempt.run_fractions
             }
             dealers = {epoch: self._encode_dealers(count) for epoch, count in counts.items()}
-            results, has_inputs = encode_mask(attempt.results), attempt.has_inputs
+            results, has_inputs = encode_bitmap(attempt.results), attempt.has_inputs
             report = SliceReport(1, attempt.slice_count, STEP_COUNT, dealers, led_steps, results, has_inputs=has_inputs)
             if report != previous:
                 has_all_results = attempt.results.bit_count() >= attempt.slice_count
@@ -205,7 +205,7 @@ class MockWorker:
             connection = await self._network.connect(address, Identity("coordinator", str(index)))
             self._attempts[connection] = {}
             connection.start(functools.partial(self._handle_message, connection), lambda: None)
-        peers, engine_count = encode_mask((1 << len(config.worker_addresses)) - 1), self.group.engine_count
+        peers, engine_count = encode_bitmap((1 << len(config.worker_addresses)) - 1), self.group.engine_count
         while True:
             for connection, attempts in self._attempts.items():
                 progress = dict.fromkeys(attempts, int(10 * time.monotonic()))

@@ -26,7 +26,7 @@ from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.runtime import step_order
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad, LeaderPool, LeaderSite
-from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, encode_bitmap
 from coded_kmeans.mpc.slices import leader, standby
 from coded_kmeans.mpc.slices.agreement import SLOW_SPEED, SliceAgreement, SliceReport
 from coded_kmeans.mpc.slices.messages import RunSchedule, RunSelection
@@ -77,7 +77,7 @@ class StaggeredPool(LeaderPool):
     def find_starting_leaders(self, lane: int) -> int:
         if len(loads := [load for load in self.loads if load.is_starting]) < self._starting_limit:
             return super().find_starting_leaders(lane)
-        return build_mask(position for load in loads for position in load.run_weights)
+        return build_bitmap(position for load in loads for position in load.run_weights)
 
 
 class Batch:
@@ -103,9 +103,9 @@ class Batch:
             1,
             self.slice_count,
             self.model.step_count,
-            {epoch: encode_mask(mask) for epoch, mask in self.deals[position].items() if epoch not in self.anchors},
+            {epoch: encode_bitmap(mask) for epoch, mask in self.deals[position].items() if epoch not in self.anchors},
             {run_id: self.model.core.get_step(self.core_ids[run_id]) for run_id in self.led_runs[position]},
-            encode_mask(self.results[position]),
+            encode_bitmap(self.results[position]),
             b"",
             *self.step_counts[position],
         )
@@ -138,7 +138,7 @@ class Batch:
                 model.compute(each, model.pad_seconds, partial(self.deal_pads, each, len(model.epochs), late_positions))
             model.epochs.append((self, epoch))
         for epoch, anchors in schedule.agreed_epochs.items():
-            self.anchors[epoch] = build_mask(anchors)
+            self.anchors[epoch] = build_bitmap(anchors)
             for position in POSITIONS:
                 self.build_table(position, epoch)
         for run_id in schedule.started_runs:
@@ -264,12 +264,12 @@ class Model:
             batch.agreement.record_report(position, batch.create_report(position))
 
     def find_running_workers(self, timeout_seconds: float) -> int:
-        silent = build_mask(each for each, start in self.pause_times.items() if self.now > start + timeout_seconds)
-        return (1 << GROUP_SIZE) - 1 & ~silent & ~build_mask(self.killed)
+        silent = build_bitmap(each for each, start in self.pause_times.items() if self.now > start + timeout_seconds)
+        return (1 << GROUP_SIZE) - 1 & ~silent & ~build_bitmap(self.killed)
 
     def apply_decision(self, batch: Batch) -> None:
         batch.load.live, batch.load.timely = self.find_running_workers(np.inf), self.find_running_workers(0.35)
-        batch.load.departed = 0 if self.options.seed_departed else build_mask(self.killed)
+        batch.load.departed = 0 if self.options.seed_departed else build_bitmap(self.killed)
         start_time = time.process_time()
         decision = batch.agreement.decide(self.now, self.find_running_workers(2.75))
         self.decision_seconds += time.process_time() - start_time

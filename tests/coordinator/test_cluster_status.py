@@ -7,7 +7,7 @@ import pytest
 
 from coded_kmeans.api.control import Heartbeat
 from coded_kmeans.coordinator.handlers.cluster_status import get_cluster_status
-from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, encode_bitmap
 from tests.coordinator.support import HOLDER_A
 from tests.coordinator.test_view import CLUSTER
 
@@ -30,9 +30,9 @@ def list_ready_workers(unlinked_workers, expired_workers):
     }
     context.registry.get_responsive_workers = lambda indexes: [index for index in indexes if index in MEMBERS]
     context.list_usable_workers.return_value = list(MEMBERS)
-    context.registry.get_responsive_mask = build_mask
+    context.registry.get_responsive_bitmap = build_bitmap
     context.registry.links = {
-        index: mock.Mock(heartbeat=Heartbeat(b"", 0, encode_mask(build_mask(peers[index])), {}, 0.0))
+        index: mock.Mock(heartbeat=Heartbeat(b"", 0, encode_bitmap(build_bitmap(peers[index])), {}, 0.0))
         for index in MEMBERS
     }
     return asyncio.run(get_cluster_status(context, HOLDER_A, mock.Mock(is_in_progress=False))).ready_workers

@@ -56,9 +56,9 @@ def test_idle_coordinator_visits_no_object_of_a_finished_job_and_still_repairs_i
         cluster.finish_job(cluster.create_job(), "a")
         cluster.advance_time(10)
         registry = cluster.coordinators[0].service._context.registry
-        registry.location_masks = CountingDictionary(registry.location_masks)
+        registry.location_bitmaps = CountingDictionary(registry.location_bitmaps)
         cluster.advance_time(10)
-        assert registry.location_masks.access_count == 0
+        assert registry.location_bitmaps.access_count == 0
         name = next(name for name in cluster.disks[0].objects if "/labels-" in name)
         share = cluster.disks[0].objects.pop(name)
         cluster.run_until(lambda: cluster.disks[0].objects.get(name) == share)

@@ -29,7 +29,7 @@ from coded_kmeans.coordinator.recovery.machine import (
 )
 from coded_kmeans.coordinator.state.catalog import Generation, Placement
 from coded_kmeans.coordinator.state.view import Session
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 
 PLACEMENT = Placement((tuple(range(6)), tuple(range(6, 12))), (12,))
 REPLACED = Placement(((12, *range(1, 6)), tuple(range(6, 12))), (), ((0, 0),))
@@ -115,7 +115,7 @@ class Model:
         current, instruction, is_current = self.current, caller.instruction, caller.basis == self.current
         is_clean = is_current and isinstance(event, Compared) and not event.divergent_records
         self._agreeing_workers |= event.reporting_workers if is_clean else 0
-        counts = [(self._agreeing_workers & build_mask(each)).bit_count() for each in current.placement.groups]
+        counts = [(self._agreeing_workers & build_bitmap(each)).bit_count() for each in current.placement.groups]
         self._has_had_quorums |= min(counts) >= QUORUM
         assert not self.state.agreeing_workers & ~self._agreeing_workers
         assert self._has_had_quorums or self.state.agreement < Agreement.QUORUM
@@ -129,7 +129,9 @@ class Model:
             case _, WriteFence(absent_workers):
                 assert event is Outcome.GENERATION_CONFIRMED and is_current and self._has_had_quorums
                 if "fence" not in self._increases[1:]:
-                    assert not build_mask(sum(current.placement.groups, ())) & ~self._agreeing_workers & ~absent_workers
+                    assert (
+                        not build_bitmap(sum(current.placement.groups, ())) & ~self._agreeing_workers & ~absent_workers
+                    )
             case _, EndGeneration() if not (isinstance(caller.goal, Maintain) and any(caller.goal.highest_rank)):
                 assert is_current and event.divergent_records and event.view_state == "reloaded"
             case _, Action.RECONCILE:
@@ -175,7 +177,7 @@ def list_fences(instructions):
     ],
 )
 def test_reports_allow_the_documented_requests(workers, expected):
-    model = Model(reporting_workers=build_mask(workers))
+    model = Model(reporting_workers=build_bitmap(workers))
     for agreement, report_count in zip(list(Agreement)[1:], (0, READ_QUORUM, QUORUM), strict=True):
         last = model.pursue_goal(Check(agreement))[-1]
         assert last == (Action.FINISH if agreement <= expected else Reject(report_count))
@@ -201,9 +203,9 @@ def test_only_a_divergence_from_the_reloaded_view_ends_the_generation(read_count
 
 @pytest.mark.parametrize(("state", "fence_count"), [("active", 2), ("reconciling", 1)])
 def test_session_needs_two_increases_of_which_one_may_be_its_activation(state, fence_count):
-    model = Model(state, ALL_WORKERS & ~build_mask([3, 12]))
+    model = Model(state, ALL_WORKERS & ~build_bitmap([3, 12]))
     model.pursue_goal(MAINTAIN)
-    assert list_fences(model.pursue_goal(Fence())) == [WriteFence(build_mask([3]))] * fence_count
+    assert list_fences(model.pursue_goal(Fence())) == [WriteFence(build_bitmap([3]))] * fence_count
     assert (model.current.generation.number, model.current.generation.unverified_workers) == (3, (3,))
     assert model.pursue_goal(Fence()) == [Action.CONFIRM_GENERATION, Action.FINISH]
     model.interrupt_store()
@@ -282,7 +284,9 @@ def test_invariants_hold_for_interleaved_callers_under_faults_and_every_goal_end
             case 3:
                 model.divergent_view_states = set(["earlier", "refreshed", "reloaded"][: random.randrange(4)])
             case 4 | 5:
-                model.reporting_workers = ALL_WORKERS & ~build_mask(random.sample(range(13), random.choice([0, 1, 6])))
+                model.reporting_workers = ALL_WORKERS & ~build_bitmap(
+                    random.sample(range(13), random.choice([0, 1, 6]))
+                )
             case _ if len(callers) < 3:
                 callers.append(Caller(random.choice(GOALS), model.current))
             case _:

@@ -206,7 +206,7 @@ def test_disk_check_counts_the_staged_shares_that_have_not_arrived():
     with pytest.raises(RefusedError, match="MiB for earlier uploads"):
         allocate_segments(context, progress, "b", 1)
     name = staging.format_staged_name(progress.layout, 0, "0" * 44)
-    context.registry.staged_names = context.registry.location_masks = {name: 2**CLUSTER.group_size - 1}
+    context.registry.staged_names = context.registry.location_bitmaps = {name: 2**CLUSTER.group_size - 1}
     assert allocate_segments(context, progress, "b", 1)
 
 

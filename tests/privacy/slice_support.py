@@ -6,7 +6,7 @@ from unittest import mock
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc.primitives.evaluator import reembed_slots
-from coded_kmeans.mpc.runtime.messages import build_mask, decode_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, decode_bitmap
 from coded_kmeans.mpc.runtime.session import PREFIX_BYTES
 from coded_kmeans.mpc.slices.agreement import SliceReport
 from coded_kmeans.mpc.slices.messages import REPLY, RunSchedule, RunSelection
@@ -60,15 +60,15 @@ class ScriptedAgreement:
         while len(reports) < group.size:
             yield None
         yield RunSchedule(self._step, dict.fromkeys(epochs, script.late_positions), {}, {}, ())
-        everybody = build_mask(range(group.size))
-        while any(decode_mask(report.dealers.get(epoch, b"")) != everybody for report in reports for epoch in epochs):
+        everybody = build_bitmap(range(group.size))
+        while any(decode_bitmap(report.dealers.get(epoch, b"")) != everybody for report in reports for epoch in epochs):
             yield None
         agreed_epochs = dict.fromkeys(epochs, anchors)
         while not all(report.has_inputs for report in reports):  # An early batch agrees before it has its centers.
             yield RunSchedule(self._step, {}, agreed_epochs, {}, ()) if agreed_epochs else None
             agreed_epochs = {}
         yield RunSchedule(self._step, {}, agreed_epochs, runs, ())
-        while sum(decode_mask(report.results) == build_mask(runs) for report in reports) < group.quorum:
+        while sum(decode_bitmap(report.results) == build_bitmap(runs) for report in reports) < group.quorum:
             yield None
         run_ids = {slice_index: run_id for run_id, slice_index in runs.items()}
         yield RunSelection(self._step, tuple(run_ids[index] for index in sorted(run_ids)))

@@ -16,7 +16,7 @@ from coded_kmeans.coordinator.scheduling.attempt_state import (
     Tick,
 )
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
-from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealReport, encode_mask
+from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealReport, encode_bitmap
 
 GROUP = GroupParameters(6, 1, 1, 2)
 ATTEMPT_ID = bytes(16)
@@ -88,7 +88,7 @@ def test_repair_waits_only_for_its_responsive_targets():
 
 def test_deal_is_decided_once():
     machine = Machine()
-    machine.receive(Reported(ATTEMPT_ID, DealReport(DEAL_STEP, encode_mask(0b111110))), *range(6))
+    machine.receive(Reported(ATTEMPT_ID, DealReport(DEAL_STEP, encode_bitmap(0b111110))), *range(6))
     (decided,) = machine.tick()
     assert isinstance(decided, Decided) and decided.decision.dealers == (1, 2, 3, 4, 5)
     assert machine.tick() == []
@@ -185,7 +185,7 @@ def test_failed_check_outweighs_a_finished_quorum():
 
 def test_later_reports_are_collected_and_nothing_is_decided_meanwhile():
     machine = Machine()
-    machine.receive(Reported(ATTEMPT_ID, DealReport(DEAL_STEP, encode_mask(0b111111))), *range(6))
+    machine.receive(Reported(ATTEMPT_ID, DealReport(DEAL_STEP, encode_bitmap(0b111111))), *range(6))
     machine.receive(report_inconsistency(3), 0)
     assert machine.tick() == []
     machine.receive(report_inconsistency(3), 1)

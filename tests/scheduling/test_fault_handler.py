@@ -10,7 +10,7 @@ from coded_kmeans.coordinator.scheduling.attempt_state import Failure
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.state.catalog import Catalog
 from coded_kmeans.coordinator.state.cluster.suspects import SuspectRecord, SuspectTable
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 from tests.simulation.metadata import MemoryDatabase, MemoryStore
 from tests.simulation.scheduler import run_in_virtual_time
 
@@ -42,7 +42,10 @@ def test_suspect_discards_only_with_enough_copies_and_one_at_a_time(
         link.send = lambda message: link.objects.difference_update(message.names)
         context.list_usable_workers.return_value = range(usable_count)
         context.registry.links = {SUSPECT: link}
-        context.registry.location_masks = {"centers": build_mask(range(9)), "rows": build_mask(range(holder_count))}
+        context.registry.location_bitmaps = {
+            "centers": build_bitmap(range(9)),
+            "rows": build_bitmap(range(holder_count)),
+        }
         if other_suspect:
             await context.suspects.write_record(other_suspect, SuspectRecord("suspect"), {})
         handler, failure = FaultHandler(context, 0, {}), Failure("inconsistent", "", reports={1: SUSPECT, 2: SUSPECT})

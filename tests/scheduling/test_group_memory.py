@@ -125,7 +125,7 @@ def test_retries_without_masks_wait_for_memory_and_starve_no_validation(monkeypa
     async def run_driver():
         context = mock.Mock(stalls={}, cluster=cluster, **{"view.jobs": {}, "view.changed": ChangeSignal()})
         context.get_members.return_value = context.list_usable_workers.return_value = tuple(range(150))
-        context.registry.links, context.registry.location_masks = {}, {"input": 2**150 - 1}
+        context.registry.links, context.registry.location_bitmaps = {}, {"input": 2**150 - 1}
         context.suspects.excluded_workers = set()
         context.count_lanes.return_value = 0
         context.view.coordinators = {}
@@ -146,7 +146,7 @@ def test_retries_without_masks_wait_for_memory_and_starve_no_validation(monkeypa
                 byte_counts.append(sum(cost.count_held_bytes(cost.slices.slice_count, 0) for cost in costs))
 
     monkeypatch.setattr(Attempt, "run", run_attempt)
-    monkeypatch.setattr(f"{GroupDriver.__module__}.get_writable_mask", lambda *_: 2**150 - 1)
+    monkeypatch.setattr(f"{GroupDriver.__module__}.get_writable_bitmap", lambda *_: 2**150 - 1)
     run_in_virtual_time(run_driver())
     assert started_tasks[:4] == [tasks["masks"]] * 4
     assert started_tasks.count(tasks["direct"]) >= 4 and tasks["validate"] in started_tasks

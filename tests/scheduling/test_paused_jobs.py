@@ -12,7 +12,7 @@ import pytest
 from coded_kmeans.coordinator.scheduling.admission import BatchLoad
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
 from coded_kmeans.coordinator.scheduling.group_driver import INPUT_STALL_SECONDS, GroupDriver
-from coded_kmeans.mpc.runtime.messages import encode_mask
+from coded_kmeans.mpc.runtime.messages import encode_bitmap
 from tests.cli.support import wait_until
 from tests.coordinator.support import ROWS, start_cluster
 from tests.coordinator.test_losses import wait_for_reason
@@ -35,8 +35,8 @@ class DrivenGroup:
         self.context.list_usable_workers.return_value = range(GROUP.size)
         self.context.cluster.batch_budget_bytes = self.context.cluster.worker_memory_budget_bytes = 2**30
         self.context.describe_suspects.return_value = ""
-        self.context.registry.location_masks = dict.fromkeys(jobs, ALL_WORKERS)
-        link = mock.Mock(heartbeat=mock.Mock(connected_peers=encode_mask(ALL_WORKERS), missing_lane_peers=b""))
+        self.context.registry.location_bitmaps = dict.fromkeys(jobs, ALL_WORKERS)
+        link = mock.Mock(heartbeat=mock.Mock(connected_peers=encode_bitmap(ALL_WORKERS), missing_lane_peers=b""))
         self.context.registry.links = dict.fromkeys(range(GROUP.size), link)
         self.context.count_lanes.return_value, self.context.view.coordinators = 0, {}
         self.context.get_budgeted_cluster.return_value = self.context.cluster
@@ -62,10 +62,10 @@ class DrivenGroup:
 def test_tasks_without_inputs_release_their_slots_and_do_not_exceed_the_limit_when_they_resume(kind):
     async def run_jobs():
         group = DrivenGroup(kind)
-        group.context.registry.location_masks["paused"] = 1
+        group.context.registry.location_bitmaps["paused"] = 1
         assert await group.count_attempts_after(INPUT_STALL_SECONDS + 1) == {"healthy": SLOT_COUNT}
         assert {key.job_id for key in group.context.stalls} == {"paused"}
-        group.context.registry.location_masks["paused"] = ALL_WORKERS
+        group.context.registry.location_bitmaps["paused"] = ALL_WORKERS
         assert await group.count_attempts_after(1) == {"healthy": SLOT_COUNT}
         assert not group.context.stalls
         del group.context.view.jobs["healthy"]

@@ -37,7 +37,7 @@ def test_each_kind_gets_slots_and_a_validation_without_its_inputs_gets_none(monk
     async def schedule_tasks():
         context = mock.Mock(stalls={}, **{"view.jobs": {}, "list_usable_workers.return_value": range(GROUP.size)})
         context.registry.links = dict.fromkeys(range(GROUP.size), mock.Mock(**{"heartbeat.write_error": None}))
-        context.registry.location_masks = {"rows": 0b111111, "staged": 0b11111, "missing": 0b1111}
+        context.registry.location_bitmaps = {"rows": 0b111111, "staged": 0b11111, "missing": 0b1111}
         context.cluster.batch_budget_bytes = context.cluster.worker_memory_budget_bytes = 2**30
         context.count_lanes.return_value, context.view.coordinators = 0, {}
         context.get_budgeted_cluster.return_value = context.cluster

@@ -115,7 +115,7 @@ def test_job_finishes_if_a_conversion_runs_out_of_pivot_owners(monkeypatch, is_p
         if isinstance(decision := decide(agreement, now, responsive), PivotAssignment) and not stopped_owners:
             stopped_owners.append(owner := cluster.workers[decision.owners[0]])
             (owner.loop.pause if is_paused else owner.kill)()
-            agreement._role_holders = [-1] * len(agreement._role_holders)
+            agreement._role_owners = [-1] * len(agreement._role_owners)
         return decision
 
     with start_recovery_cluster() as cluster:

@@ -14,7 +14,7 @@ from coded_kmeans.mpc.runtime.leader_load import (
     LeaderPool,
     LeaderSite,
 )
-from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, encode_bitmap
 from coded_kmeans.mpc.slices import agreement
 from coded_kmeans.mpc.slices.agreement import SliceAgreement, SliceReport, count_planned_epochs
 from coded_kmeans.mpc.slices.messages import RunSelection
@@ -52,12 +52,12 @@ class Batch:
             self.slice_count,
             self.step_count,
             {
-                epoch: encode_mask(each[position])
+                epoch: encode_bitmap(each[position])
                 for epoch, each in self.deals.items()
                 if epoch not in self.agreed_epochs
             },
             {run_id: step for run_id, step in self.steps.items() if run_id % self.group.size == position},
-            encode_mask(build_mask(self.results[position])),
+            encode_bitmap(build_bitmap(self.results[position])),
             b"",
             *self.step_counts[position],
         )
@@ -75,12 +75,12 @@ class Batch:
         for position in connected:
             self.results[position].update(each for each in finished if (position, each) not in self.lost_results)
             for deals in self.deals.values():
-                deals[position] |= build_mask(connected)
+                deals[position] |= build_bitmap(connected)
         for position in running:
             if position not in delayed:
                 self.agreement.record_report(position, self._create_report(position))
-        self.load.timely = build_mask(running)
-        if isinstance(decision := self.agreement.decide(now, build_mask(running)), RunSelection):
+        self.load.timely = build_bitmap(running)
+        if isinstance(decision := self.agreement.decide(now, build_bitmap(running)), RunSelection):
             self._apply_selection(decision, running)
         elif decision:
             self._apply_epochs(decision, running)
@@ -105,7 +105,7 @@ class Batch:
         for epoch, anchors in schedule.agreed_epochs.items():
             assert epoch not in self.agreed_epochs
             assert len(set(anchors)) == count_anchor_sets(group) * group.privacy_threshold
-            assert sum(not build_mask(anchors) & ~self.deals[epoch][position] for position in running) >= group.quorum
+            assert sum(not build_bitmap(anchors) & ~self.deals[epoch][position] for position in running) >= group.quorum
             self.agreed_epochs.add(epoch)
         for epoch, late_positions in schedule.opened_epochs.items():
             assert epoch == len(self.deals) and len(set(late_positions)) == group.privacy_threshold

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
-from coded_kmeans.mpc.runtime.messages import iterate_mask
+from coded_kmeans.mpc.runtime.messages import iterate_bitmap
 from coded_kmeans.mpc.slices import runner
 from coded_kmeans.mpc.slices.agreement import SliceAgreement
 from coded_kmeans.mpc.slices.leader import Leader
@@ -229,7 +229,7 @@ def seed_fixed_followers(monkeypatch):
 def seed_pads_of_running_workers(monkeypatch):
     def decide(method, own, *arguments):
         if isinstance(decision := method(own, *arguments), RunSchedule):
-            running = tuple(iterate_mask(own._load.timely))[: LARGE_GROUP.privacy_threshold]
+            running = tuple(iterate_bitmap(own._load.timely))[: LARGE_GROUP.privacy_threshold]
             return replace(decision, opened_epochs=dict.fromkeys(decision.opened_epochs, running))
         return decision
 

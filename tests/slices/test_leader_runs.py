@@ -3,7 +3,7 @@
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.masks.format import count_leader_slices
 from coded_kmeans.mpc.runtime.leader_load import LeaderPool
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 from coded_kmeans.mpc.slices.leader_runs import (
     MAXIMUM_CONCURRENT_BATCH_COUNT,
     PAUSED_LEADER_SECONDS,
@@ -30,7 +30,7 @@ def test_pauses_leave_the_spare_leaders_to_a_lost_site():
     for index in range(3):
         tick_batch(batch, 2 + 30 * index, 32 + 30 * index, paused=[index])
     assert len(batch.slice_indexes) == SLICE_COUNT
-    batch.load.departed = build_mask(lost := [5, 6])
+    batch.load.departed = build_bitmap(lost := [5, 6])
     batch.load.live = ~batch.load.departed
     tick_batch(batch, 92, 93, paused=lost)
     assert len(batch.slice_indexes) == SLICE_COUNT + len(lost)
@@ -43,8 +43,8 @@ def test_missed_heartbeats_of_an_overloaded_start_consume_no_spare_leader():
     tick_batch(batch, 0, 0.5)
     batch.blocked_runs.update(batch.steps)
     tick_batch(batch, 0.5, 3)
-    batch.load.timely = build_mask(range(6, GROUP.size))
-    assert len(batch.steps) == SLICE_COUNT and batch.agreement.decide(3, build_mask(range(GROUP.size))) is None
+    batch.load.timely = build_bitmap(range(6, GROUP.size))
+    assert len(batch.steps) == SLICE_COUNT and batch.agreement.decide(3, build_bitmap(range(GROUP.size))) is None
 
 
 def test_busy_group_takes_over_from_a_leader_that_stays_silent():

@@ -13,7 +13,7 @@ from coded_kmeans.api.sites import Site, SiteHost
 from coded_kmeans.coordinator.state.catalog import Placement
 from coded_kmeans.coordinator.status.links import inspect_links
 from coded_kmeans.coordinator.status.sites import describe_sites
-from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, encode_bitmap
 from coded_kmeans.net.mesh import SAMPLE_SECONDS, LinkSample
 from coded_kmeans.worker.link_monitor import LinkMonitor
 
@@ -59,7 +59,7 @@ def measure_sites(get_link, sample_count=40, idle_count=0, absent_workers=()):
         for index in range(sample_count + idle_count):
             monitor.record_samples(samples if index < sample_count else [], index * SAMPLE_SECONDS)
             report = monitor.encode_report(index * SAMPLE_SECONDS)
-        heartbeats[sender] = Heartbeat(b"", 0, encode_mask(build_mask(links)), {}, 0.0, link_report=report)
+        heartbeats[sender] = Heartbeat(b"", 0, encode_bitmap(build_bitmap(links)), {}, 0.0, link_report=report)
     context = create_context(CLUSTER, heartbeats)
     return describe_sites(context, inspect_links(context))
 
@@ -108,7 +108,7 @@ def test_margin_omits_the_smaller_side_of_a_partition_and_a_worker_without_links
     peers = {index: set(WORKERS) - {index} for index in WORKERS} | {29: set()}
     for first, second in itertools.product(range(3), range(3, 9)):
         peers[first].remove(second)
-    heartbeats = {index: Heartbeat(b"", 0, encode_mask(build_mask(peers[index])), {}, 0.0) for index in WORKERS}
+    heartbeats = {index: Heartbeat(b"", 0, encode_bitmap(build_bitmap(peers[index])), {}, 0.0) for index in WORKERS}
     (links,) = inspect_links(context := create_context(CLUSTER, heartbeats))
     assert (links.unlinked_workers, links.quorum_margin) == ([0, 1, 2, 29], 1)
     sites = describe_sites(context, [links])
@@ -119,9 +119,9 @@ def test_margin_omits_the_smaller_side_of_a_partition_and_a_worker_without_links
     ("other_field", "unlinked_workers"), [(None, []), ("silent_peers", [0]), ("missing_lane_peers", [0])]
 )
 def test_silent_link_fails_only_if_its_other_end_agrees(other_field, unlinked_workers):
-    heartbeats = dict.fromkeys(WORKERS, Heartbeat(b"", 0, encode_mask(build_mask(WORKERS)), {}, 0.0))
-    heartbeats[0] = replace(heartbeats[0], silent_peers=encode_mask(1 << 20))
-    heartbeats[20] = replace(heartbeats[20], **({other_field: encode_mask(1)} if other_field else {}))
+    heartbeats = dict.fromkeys(WORKERS, Heartbeat(b"", 0, encode_bitmap(build_bitmap(WORKERS)), {}, 0.0))
+    heartbeats[0] = replace(heartbeats[0], silent_peers=encode_bitmap(1 << 20))
+    heartbeats[20] = replace(heartbeats[20], **({other_field: encode_bitmap(1)} if other_field else {}))
     assert inspect_links(create_context(CLUSTER, heartbeats))[0].unlinked_workers == unlinked_workers
 
 

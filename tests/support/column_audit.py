@@ -18,7 +18,7 @@ from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.mpc.conversion.pivot_agreement import PivotReport, Roles
 from coded_kmeans.mpc.runtime import dealing
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 from coded_kmeans.mpc.slices import leader
 from tests.support.echelon import create_basis
 from tests.support.protocol import CURRENT_POSITION, Network
@@ -35,7 +35,7 @@ def predict_owners(group, code):
     for position in range(group.size):
         agreement.record_report(position, PivotReport(0, roles, ()))
     owners = np.empty((code.instance_count, code.length), int)
-    owners[:, code.pivots] = np.reshape(agreement.decide(0, build_mask(range(group.size))).owners, (len(owners), -1))
+    owners[:, code.pivots] = np.reshape(agreement.decide(0, build_bitmap(range(group.size))).owners, (len(owners), -1))
     owners[:, code.free_coordinates] = [roles.get_free_owners(dealers, instance) for instance in range(len(owners))]
     return owners
 

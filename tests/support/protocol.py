@@ -17,7 +17,7 @@ from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment, PivotDe
 from coded_kmeans.mpc.masks.lockstep import add_with_masks
 from coded_kmeans.mpc.runtime.arbiter import Arbiter
 from coded_kmeans.mpc.runtime.execution import run_program
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 from coded_kmeans.mpc.runtime.program import Program, Sharing
 from coded_kmeans.mpc.runtime.session import PREFIX_BYTES, TAG_BYTES, ProtocolError, Session
 from coded_kmeans.mpc.slices.messages import HEADER, REPLY
@@ -165,7 +165,7 @@ class Network:
         self.objects = {}
         self._random = random.Random(seed)
         self._arbiter = Arbiter(group)
-        self._arbiter.load.live = ~build_mask(faults.stopped_positions)
+        self._arbiter.load.live = ~build_bitmap(faults.stopped_positions)
         self._sessions, self._contexts, self._results = {}, {}, {}
         self._suspended_positions = set()
         self._due_callbacks, self._paused_callbacks = {}, {}
@@ -273,7 +273,7 @@ class Network:
 
     def _broadcast_decisions(self):
         responsive = set(range(self.group.size)).difference(self.stopped_positions, self._paused_callbacks)
-        for decision in self._arbiter.decide(self._loop.time(), build_mask(responsive)):
+        for decision in self._arbiter.decide(self._loop.time(), build_bitmap(responsive)):
             if isinstance(decision, PivotAssignment) and self.faults.late_positions:
                 decision = msgspec.structs.replace(decision, late_positions=self.faults.late_positions)
             self.decisions.append(decision)

@@ -194,7 +194,7 @@ class Heartbeat(Message, frozen=True):
     memory_budget_bytes: int = 0
     """At least that of its cluster file."""
     missing_lane_peers: bytes = b""
-    """The bitmask of the peers that a recent attempt outside lane 0 has needed, and its lane has no connection to."""
+    """The bitmap of the peers that a recent attempt outside lane 0 has needed, and its lane has no connection to."""
     silent_peers: bytes = b""
     """The bitmap of the peers to which some lane has failed to connect, or has delivered nothing for about 10 s."""
     link_report: bytes = b""

@@ -11,10 +11,10 @@ from coded_kmeans.coordinator.state.cluster.clock import ClusterClock
 from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
 from coded_kmeans.coordinator.state.cluster.suspects import SuspectTable
 from coded_kmeans.coordinator.state.view import MetadataView
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 from coded_kmeans.planning.engines import choose_lane_count
 
-_build_cached_mask = functools.cache(build_mask)
+_build_cached_bitmap = functools.cache(build_bitmap)
 
 
 class Stall(NamedTuple):
@@ -39,7 +39,7 @@ class Context:
     lost_objects: set[str] = field(default_factory=set)
     """The live objects of which too few shares remain for a repair."""
     loss_reporters: dict[str, int] = field(default_factory=dict)
-    """For each lost object, the mask of the workers whose latest inventory lacked it, even if they are down now."""
+    """For each lost object, the bitmap of the workers whose latest inventory lacked it, even if they are down now."""
     unchecked_senders: dict[str, int] = field(default_factory=dict)
     """By object, the bitmap of the senders that failed its repair for lack of a linear checksum."""
     finish_times: dict[str, float] = field(default_factory=dict)
@@ -53,9 +53,9 @@ class Context:
         return self.view.placement.groups[group_index]
 
     def count_members(self, workers: int, placement: Placement | None = None) -> list[int]:
-        """Return for each group the number of its members in the mask `workers`, by default in the view's placement."""
+        """Count each group's members in the bitmap `workers`, by default in the view's placement."""
         groups = (placement or self.view.placement).groups
-        return [(workers & _build_cached_mask(members)).bit_count() for members in groups]
+        return [(workers & _build_cached_bitmap(members)).bit_count() for members in groups]
 
     def contains_quorums(self, workers: int, placement: Placement | None = None) -> bool:
         """Return whether the bitmap `workers` has Q members of each group."""
@@ -87,22 +87,24 @@ class Context:
         responsive = self.registry.get_responsive_workers(self.get_members(group_index))
         return [index for index in responsive if index not in self.suspects.excluded_workers]
 
-    def get_unread_record_mask(self) -> int:
+    def get_unread_record_bitmap(self) -> int:
         """Return the connected workers that cannot report all of their records."""
-        return build_mask(index for index, link in self.registry.links.items() if link.heartbeat.has_unread_records)
+        return build_bitmap(index for index, link in self.registry.links.items() if link.heartbeat.has_unread_records)
 
     def find_reportable_workers(self) -> int:
         """Return the bitmap of the connected workers that can report all of their records."""
-        return build_mask(self.registry.links) & ~self.get_unread_record_mask()
+        return build_bitmap(self.registry.links) & ~self.get_unread_record_bitmap()
 
-    def get_unreadable_mask(self) -> int:
+    def get_unreadable_bitmap(self) -> int:
         """Return the workers with read errors or without a volume. The shares that they lack may still exist."""
-        return build_mask(index for index, link in self.registry.links.items() if link.heartbeat.has_unreadable_objects)
+        return build_bitmap(
+            index for index, link in self.registry.links.items() if link.heartbeat.has_unreadable_objects
+        )
 
     def lacks_linear_checksum(self, name: str) -> bool:
         """Return whether a repair has found none on one of the workers that hold object `name` now."""
         senders = self.unchecked_senders.get(name, 0)
-        return bool(senders) and not senders & ~self.registry.location_masks.get(name, 0)
+        return bool(senders) and not senders & ~self.registry.location_bitmaps.get(name, 0)
 
     def count_needed_senders(self, name: str, group: GroupParameters) -> int:
         return group.checked_sender_count if self.lacks_linear_checksum(name) else group.minimum_sender_count

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from coded_kmeans.api.link_reports import SITE_TRAFFIC
-from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, encode_bitmap
 from coded_kmeans.net.mesh import SAMPLE_SECONDS, LinkSample
 
 AVERAGING_SECONDS = 15.0
@@ -76,7 +76,7 @@ class LinkMonitor:
         """Return `Heartbeat.silent_peers`."""
         oldest_time = now - 2 * SAMPLE_SECONDS
         self._silent_times = {index: time for index, time in self._silent_times.items() if time > oldest_time}
-        return encode_mask(build_mask(self._silent_times))
+        return encode_bitmap(build_bitmap(self._silent_times))
 
     def encode_report(self, now: float) -> bytes:
         """Return `Heartbeat.link_report`. It changes once in SAMPLE_SECONDS."""

@@ -45,7 +45,7 @@ from coded_kmeans.api.records import is_record_name, list_revocation_ids
 from coded_kmeans.api.tasks import PrepareTask, ResultTransferTask
 from coded_kmeans.api.worker_requests import StageMetrics, WorkerRequest
 from coded_kmeans.errors import CodedKMeansError, RefusedError, UnavailableError
-from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, encode_bitmap
 from coded_kmeans.net.interface import Buffer, Connection, Identity, LaneSocket, Network
 from coded_kmeans.net.rpc import serve_requests
 from coded_kmeans.service.current_configuration import CurrentConfiguration
@@ -257,7 +257,7 @@ class Worker:
             self._broadcast_heartbeat()
 
     def _send_heartbeat(self, link: _CoordinatorLink) -> None:
-        peers = encode_mask(build_mask(self._mesh.get_connected_peers()))
+        peers = encode_bitmap(build_bitmap(self._mesh.get_connected_peers()))
         attempt_ids = self._list_attempt_ids(link)
         attempts = self._engine.poll_attempts(attempt_ids)
         missing_peers = self._engine.poll_missing_peers()
@@ -286,7 +286,7 @@ class Worker:
                     attempt_id for attempt_id, each in attempts.items() if each.is_transmitting
                 ),
                 memory_budget_bytes=self._cluster.worker_memory_budget_bytes,
-                missing_lane_peers=encode_mask(build_mask(missing_peers)),
+                missing_lane_peers=encode_bitmap(build_bitmap(missing_peers)),
                 engine_count=sum(each.is_usable for each in self._supervisors),
                 silent_peers=self._link_monitor.encode_silent_peers(monotonic_time),
                 link_report=self._link_monitor.encode_report(monotonic_time),

@@ -16,7 +16,7 @@ from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.coding.linear_checksum import create_trailer
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, encode_bitmap
 
 BACKGROUND_WINDOW_BYTES = 128 * 2**20
 """The limit for unconfirmed shares of encodings that have their quorum. Worker repair replaces dropped shares."""
@@ -32,8 +32,8 @@ class StoredEncoding:
 
     def create_message(self) -> Encoding:
         """Return the encoding with the receipts that have arrived so far."""
-        receipts = build_mask(position for position, call in enumerate(self.calls) if call.has_succeeded)
-        return Encoding(self.encoding_id, encode_mask(receipts))
+        receipts = build_bitmap(position for position, call in enumerate(self.calls) if call.has_succeeded)
+        return Encoding(self.encoding_id, encode_bitmap(receipts))
 
 
 def create_empty_commitments(shares: Array) -> tuple[str, Array]:

@@ -39,7 +39,7 @@ from coded_kmeans.coordinator.recovery.record_table import ExpectedRecords
 from coded_kmeans.coordinator.state.audit import format_time_key
 from coded_kmeans.coordinator.state.catalog import AUDIT_PREFIX, PENDING_AUDIT_PREFIX, TRANSACTION_SIZE
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
-from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, iterate_bitmap
 
 COPY_TIMEOUT_SECONDS = 2.0
 COPY_POLL_SECONDS = 0.05
@@ -58,9 +58,9 @@ class _PendingEntry(NamedTuple):
 
 
 @functools.lru_cache(1)
-def _build_replica_mask(groups: tuple[tuple[int, ...], ...], spare_workers: tuple[int, ...]) -> int:
+def _build_replica_bitmap(groups: tuple[tuple[int, ...], ...], spare_workers: tuple[int, ...]) -> int:
     """Each record that is sent to a worker needs it, which would be quadratic in the worker count."""
-    return build_mask(sum(groups, spare_workers))
+    return build_bitmap(sum(groups, spare_workers))
 
 
 class Outbox:
@@ -100,7 +100,7 @@ class Outbox:
     def _get_replicas(self) -> int:
         """Return the bitmap of the members and the spares. A replaced worker receives entries only with a placement."""
         placement = self._context.view.placement
-        return _build_replica_mask(placement.groups, placement.spare_workers)
+        return _build_replica_bitmap(placement.groups, placement.spare_workers)
 
     def list_attachments(self, link: WorkerLink, record_name: str) -> EncodedEntries:
         """Return by object name the entries that the worker must store before the view's record `record_name`."""
@@ -118,7 +118,7 @@ class Outbox:
 
     def send_events(self, events: Mapping[str, bytes]) -> None:
         registry = self._context.registry
-        for index in registry.get_responsive_workers(list(iterate_mask(self._get_replicas())) if events else []):
+        for index in registry.get_responsive_workers(list(iterate_bitmap(self._get_replicas())) if events else []):
             link = registry.links[index]
             if lacking := {name: data for name, data in events.items() if name not in link.objects}:
                 link.send(StoreAuditEntries(lacking))

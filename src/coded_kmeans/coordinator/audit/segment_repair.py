@@ -25,7 +25,7 @@ from coded_kmeans.coordinator.state.audit import format_time_key, get_entry_time
 from coded_kmeans.coordinator.state.catalog import AUDIT_IMPORT_PREFIX
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
 from coded_kmeans.metadata.interface import Entry
-from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, iterate_bitmap
 
 BUCKET_DIGIT_COUNT = 7
 """The keys with such a prefix span 11.6 days, so ten years have 316 prefixes."""
@@ -85,7 +85,7 @@ class SegmentRepairer:
         for group_index, members in enumerate(view.placement.groups):
             lease = view.leases.get(format_group_resource(group_index))
             if lease is None or lease.coordinator_index == self._context.index:
-                workers |= build_mask(members if group_index else members + view.placement.spare_workers)
+                workers |= build_bitmap(members if group_index else members + view.placement.spare_workers)
         return workers & self._copies.get_writable_workers()
 
     async def _scan_store(self) -> None:
@@ -171,7 +171,7 @@ class SegmentRepairer:
             keys = (each.key for each in entries if each.revision > revision or each.key in pending_locations)
             return encode_segment({key: values[key] for key in keys})
 
-        for index in iterate_mask(self._get_receivers()):
+        for index in iterate_bitmap(self._get_receivers()):
             link = self._context.registry.links[index]
             held_names = [name for name in names if name in link.objects]
             if held_names == expected_names and not any(each >> index & 1 for each in pending_locations.values()):

@@ -11,16 +11,18 @@ from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.state.cluster.leases import SKEW_PREFIX
 from coded_kmeans.coordinator.status.links import inspect_links
 from coded_kmeans.coordinator.status.sites import describe_sites
-from coded_kmeans.mpc.runtime.messages import decode_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import decode_bitmap, iterate_bitmap
 from coded_kmeans.net.interface import Identity
 
 
-def _get_required_peer_mask(context: Context, members: tuple[int, ...], expiry_times: dict[str, float]) -> int:
+def _get_required_peer_bitmap(context: Context, members: tuple[int, ...], expiry_times: dict[str, float]) -> int:
     """A worker with an expired certificate keeps its links, but gets no new one. Omit it unless a quorum needs it."""
     now = context.clock.get_local_time()
     valid_members = [index for index in members if expiry_times.get(f"worker {index}", now) >= now]
-    valid = context.registry.get_responsive_mask(valid_members)
-    return valid if valid.bit_count() >= context.cluster.group.quorum else context.registry.get_responsive_mask(members)
+    valid = context.registry.get_responsive_bitmap(valid_members)
+    return (
+        valid if valid.bit_count() >= context.cluster.group.quorum else context.registry.get_responsive_bitmap(members)
+    )
 
 
 def get_brief_status(context: Context) -> ClusterStatus:
@@ -52,10 +54,10 @@ async def get_cluster_status(context: Context, peer: Identity, recovery: Recover
     group_links = inspect_links(context)
     for group_index, members in enumerate(placement.groups):
         failing_links = group_links[group_index].failing_links
-        required = _get_required_peer_mask(context, members, expiry_times)
-        failing_workers = set(failing_links[np.isin(failing_links[:, 1], list(iterate_mask(required))), 0].tolist())
+        required = _get_required_peer_bitmap(context, members, expiry_times)
+        failing_workers = set(failing_links[np.isin(failing_links[:, 1], list(iterate_bitmap(required))), 0].tolist())
         for index in set(registry.get_responsive_workers(members)) - failing_workers:
-            if not required & ~decode_mask(registry.links[index].heartbeat.connected_peers) & ~(1 << index):
+            if not required & ~decode_bitmap(registry.links[index].heartbeat.connected_peers) & ~(1 << index):
                 ready.append(index)
     if recovery.is_in_progress:  # A client that waits for readiness sends its first request next.
         ready.clear()

@@ -127,11 +127,11 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
     ):
         await _check_name(context, job_id, request.name)  # An earlier refusal of this request releases the centers.
         registry = context.registry
-        lacking_masks = (
-            registry.get_responsive_mask(context.get_members(index)) & ~registry.location_masks.get(names[index], 0)
+        lacking_bitmaps = (
+            registry.get_responsive_bitmap(context.get_members(index)) & ~registry.location_bitmaps.get(names[index], 0)
             for index in missing
         )
-        if all(mask.bit_count() <= cluster.fault_threshold for mask in lacking_masks):
+        if all(bitmap.bit_count() <= cluster.fault_threshold for bitmap in lacking_bitmaps):
             raise UnavailableError(f"too few workers of groups {missing} are responsive to confirm the initial centers")
         raise RefusedError(f"groups {missing} do not hold initial center shares of {byte_count} bytes on a quorum")
     bytes_per_second = find_worker_rate(cluster, list(map(context.get_members, range(cluster.group_count))))

@@ -10,7 +10,7 @@ from coded_kmeans.coordinator.state.catalog import CREATION_KEY, JOB_PREFIX, TRA
 from coded_kmeans.coordinator.state.progress import LiveObject
 from coded_kmeans.coordinator.state.uploads.missing_shares import is_validation_failing, list_upload_objects
 from coded_kmeans.errors import RefusedError, UnavailableError
-from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, iterate_bitmap
 
 LISTED_JOB_COUNT = 20
 
@@ -65,20 +65,20 @@ def check_not_isolated(context: Context) -> None:
 
 
 def _find_awaited_spares(context: Context, group_index: int, usable: int, worker_index: int) -> int:
-    """Return the mask of the former spares in `usable` whose repair must precede the replacement of `worker_index`.
+    """Return the bitmap of the former spares in `usable` whose repair must precede the replacement of `worker_index`.
 
     A worker that cannot write still has shares to lose. It waits only for the repairs that can run without a further
     replacement.
     """
     if not usable >> worker_index & 1:
         return 0
-    spares = usable & ~build_mask(Placement.create_initial(context.cluster).groups[group_index])
+    spares = usable & ~build_bitmap(Placement.create_initial(context.cluster).groups[group_index])
     links = context.registry.links
     if not (write_error := links[worker_index].heartbeat.write_error):
         return spares
-    if write_error == HUNG_MESSAGE or context.get_unreadable_mask() >> worker_index & 1:
+    if write_error == HUNG_MESSAGE or context.get_unreadable_bitmap() >> worker_index & 1:
         return 0
-    writable_spares = build_mask(index for index in iterate_mask(spares) if not links[index].heartbeat.write_error)
+    writable_spares = build_bitmap(index for index in iterate_bitmap(spares) if not links[index].heartbeat.write_error)
     return writable_spares if context.has_quorum(group_index) else 0
 
 
@@ -90,21 +90,23 @@ async def check_redundancy(context: Context, placement: Placement, worker_index:
     """
     conditions = await _read_job_conditions(context)
     group_index = next(index for index, members in enumerate(placement.groups) if worker_index in members)
-    members, worker_mask = build_mask(placement.groups[group_index]), 1 << worker_index
-    usable = build_mask(context.list_usable_workers(group_index)) & members
-    unknown = ~usable | context.get_unreadable_mask()
+    members, worker_bitmap = build_bitmap(placement.groups[group_index]), 1 << worker_index
+    usable = build_bitmap(context.list_usable_workers(group_index)) & members
+    unknown = ~usable | context.get_unreadable_bitmap()
     spares = _find_awaited_spares(context, group_index, usable, worker_index)
     job_ids, awaited_workers = set(), 0
     objects = list(_iterate_confirmed_objects(context, group_index))
     objects += _iterate_complete_objects(context, group_index, worker_index)
     for name, live_object in objects:
-        job_id, locations = parse_object_name(name)[0], context.registry.location_masks.get(name, 0)
+        job_id, locations = parse_object_name(name)[0], context.registry.location_bitmaps.get(name, 0)
         needed_count = count_required_shares(context, name, live_object)
-        possible_holders, lacking_workers = members & (locations | unknown), members & ~(locations & usable)
-        if not possible_holders & worker_mask or possible_holders.bit_count() < needed_count:
+        possible_locations, lacking_workers = members & (locations | unknown), members & ~(locations & usable)
+        if not possible_locations & worker_bitmap or possible_locations.bit_count() < needed_count:
             continue
         group = context.cluster.get_group(live_object.surplus_count)
-        if (locations & usable & ~worker_mask).bit_count() < count_retained_shares(context, name, group, needed_count):
+        if (locations & usable & ~worker_bitmap).bit_count() < count_retained_shares(
+            context, name, group, needed_count
+        ):
             job_ids.add(job_id)
             awaited_workers |= lacking_workers
         elif unrepaired_spares := lacking_workers & spares:
@@ -114,16 +116,16 @@ async def check_redundancy(context: Context, placement: Placement, worker_index:
         return conditions
     remedies = []
     if repaired_workers := awaited_workers & ~unknown:
-        remedies.append(f"wait until the shares of workers {list(iterate_mask(repaired_workers))} are repaired")
+        remedies.append(f"wait until the shares of workers {list(iterate_bitmap(repaired_workers))} are repaired")
     if faulty_workers := awaited_workers & unknown & usable:
         remedies.append(
-            f"make the disks of workers {list(iterate_mask(faulty_workers))} readable, or, if they are permanently "
+            f"make the disks of workers {list(iterate_bitmap(faulty_workers))} readable, or, if they are permanently "
             "lost, delete those jobs"
         )
     if absent_workers := awaited_workers & ~usable:
         remedies.append(
-            f"start or readmit workers {list(iterate_mask(absent_workers))}, or, if their disks are permanently lost, "
-            "delete those jobs"
+            f"start or readmit workers {list(iterate_bitmap(absent_workers))}, or, if their disks are permanently "
+            "lost, delete those jobs"
         )
     raise RefusedError(
         f"without worker {worker_index}, group {group_index} could lose uploads or results of {len(job_ids)} jobs "

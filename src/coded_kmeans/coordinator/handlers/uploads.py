@@ -44,7 +44,7 @@ from coded_kmeans.coordinator.state.uploads.missing_shares import list_awaited_w
 from coded_kmeans.coordinator.state.uploads.staging import STAGING_ID_LENGTH, Staging, Validation, discard_staging
 from coded_kmeans.coordinator.state.uploads.storage_checks import find_missing_objects, has_receipt_quorum
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, RefusedError, UnavailableError
-from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, encode_bitmap
 
 VERDICT_WAIT_SECONDS = 0.5
 """Below the time after which a client also asks another coordinator."""
@@ -101,9 +101,9 @@ class UploadService:
         """Any receipt may be the holder's first, so the inventories must allow a repair after S further losses."""
         context = self._context
         required_count = progress.layout.group.minimum_sender_count + context.cluster.fault_threshold
-        members = [build_mask(context.list_usable_workers(index)) for index in range(context.cluster.group_count)]
+        members = [build_bitmap(context.list_usable_workers(index)) for index in range(context.cluster.group_count)]
         for segment in (each for each in manifest.segments if each.object_name in progress.live_objects):
-            holders = context.registry.location_masks.get(segment.object_name, 0) & members[segment.group_index]
+            holders = context.registry.location_bitmaps.get(segment.object_name, 0) & members[segment.group_index]
             if holders.bit_count() < required_count:
                 raise UnavailableError(
                     f"upload {manifest.name!r} awaits a repair, or may be lost: {holders.bit_count()} connected "
@@ -140,7 +140,7 @@ class UploadService:
     def _create_plan(self, progress: JobProgress, staging: Staging, is_resumed: bool) -> UploadPlan:
         """Include the encodings that are being validated, or else those that a quorum holds."""
         context, groups = self._context, self._context.view.placement.groups
-        locations, quorum = context.registry.location_masks, context.cluster.group.quorum
+        locations, quorum = context.registry.location_bitmaps, context.cluster.group.quorum
         marker, segments = f"-{staging.staging_id}", []
         names = {
             name.rpartition("-")[0]: name
@@ -150,10 +150,10 @@ class UploadService:
         for index, (group_index, row_count) in enumerate(staging.segments):
             prefix, stored = staging.format_staged_name(progress.layout, index, encoding_id=""), None
             name = prefix + staging.encoding_ids[index] if staging.encoding_ids else names.get(prefix[:-1], "")
-            mask = locations.get(name, 0)
-            receipts = build_mask(position for position, each in enumerate(groups[group_index]) if mask >> each & 1)
+            bitmap = locations.get(name, 0)
+            receipts = build_bitmap(position for position, each in enumerate(groups[group_index]) if bitmap >> each & 1)
             if staging.encoding_ids or receipts.bit_count() >= quorum:
-                stored = Encoding(name.removeprefix(prefix), encode_mask(receipts))
+                stored = Encoding(name.removeprefix(prefix), encode_bitmap(receipts))
             segments.append(PlannedSegment(staging.format_segment_key(index), group_index, row_count, stored))
         return UploadPlan(groups, tuple(segments))
 

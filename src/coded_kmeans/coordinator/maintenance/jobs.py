@@ -60,7 +60,9 @@ class JobMaintenance:
             await self._handle_losses()
             await self._discard_speculative_results()
             self._delete_objects("totals", await self._totals.find_names() | await self._unrecorded_totals.find_names())
-            self._delete_objects("abandoned", context.registry.location_masks.keys() & context.registry.abandoned_names)
+            self._delete_objects(
+                "abandoned", context.registry.location_bitmaps.keys() & context.registry.abandoned_names
+            )
 
     async def _advance_open_job(self, progress: JobProgress) -> None:
         for staging in progress.validating_stagings:

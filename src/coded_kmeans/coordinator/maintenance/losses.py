@@ -13,14 +13,14 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import TaskResult
 from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject
-from coded_kmeans.coordinator.state.results import get_member_mask, get_writable_mask, list_objects_without_quorum
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.coordinator.state.results import get_member_bitmap, get_writable_bitmap, list_objects_without_quorum
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 
 CONFIRMATION_TIMEOUT_SECONDS = 2.0
 
 
 def _get_lacking_workers(context: Context, name: str, reporting_workers: int) -> int:
-    return (reporting_workers | context.loss_reporters.get(name, 0)) & ~context.registry.location_masks.get(name, 0)
+    return (reporting_workers | context.loss_reporters.get(name, 0)) & ~context.registry.location_bitmaps.get(name, 0)
 
 
 def _may_lack_checksum(context: Context, name: str) -> bool:
@@ -43,15 +43,15 @@ def count_retained_shares(context: Context, name: str, group: GroupParameters, m
 
 
 def _list_lost_names(context: Context, objects: Mapping[str, LiveObject], reporting_workers: int) -> set[str]:
-    """Return the `objects` that are lost according to the inventories of the workers in the mask."""
-    cluster, masks = context.cluster, list(map(build_mask, context.view.placement.groups))
-    reporting_workers &= ~context.get_unreadable_mask()
+    """Return the `objects` that are lost according to the inventories of the workers in the bitmap."""
+    cluster, bitmaps = context.cluster, list(map(build_bitmap, context.view.placement.groups))
+    reporting_workers &= ~context.get_unreadable_bitmap()
     return {
         name
         for name, each in objects.items()
         if (
             missing_count := (
-                masks[each.group_index] & _get_lacking_workers(context, name, reporting_workers)
+                bitmaps[each.group_index] & _get_lacking_workers(context, name, reporting_workers)
             ).bit_count()
         )
         and cluster.group_size - missing_count < count_required_shares(context, name, each)
@@ -59,14 +59,14 @@ def _list_lost_names(context: Context, objects: Mapping[str, LiveObject], report
 
 
 async def _synchronize_inventories(context: Context) -> int:
-    """Return the mask of the workers that answer a request, and have therefore reported all earlier writes."""
+    """Return the bitmap of the workers that answer a request, and have therefore reported all earlier writes."""
     links, name = list(context.registry.links.values()), secrets.token_hex(8)
     reads = [
         asyncio.wait_for(link.read_record(name, 2 * CONFIRMATION_TIMEOUT_SECONDS), CONFIRMATION_TIMEOUT_SECONDS)
         for link in links
     ]
     responses = await asyncio.gather(*reads, return_exceptions=True)
-    return build_mask(
+    return build_bitmap(
         link.index
         for link, response in zip(links, responses, strict=True)
         if isinstance(response, bytes) and context.registry.links.get(link.index) is link
@@ -74,10 +74,11 @@ async def _synchronize_inventories(context: Context) -> int:
 
 
 def _list_unreachable_results(context: Context, progress: JobProgress, reporting_workers: int) -> list[TaskResult]:
-    group, locations = progress.layout.group, context.registry.location_masks
-    masks = [get_member_mask(context, index) & reporting_workers for index in range(context.cluster.group_count)]
+    group, locations = progress.layout.group, context.registry.location_bitmaps
+    bitmaps = [get_member_bitmap(context, index) & reporting_workers for index in range(context.cluster.group_count)]
     can_recompute = [
-        (mask & get_writable_mask(context, index)).bit_count() >= group.quorum for index, mask in enumerate(masks)
+        (bitmap & get_writable_bitmap(context, index)).bit_count() >= group.quorum
+        for index, bitmap in enumerate(bitmaps)
     ]
     names = {name for ready in progress.ready_tasks for name in ready.task.inputs}
     names.update(list_objects_without_quorum(context, progress.next_commit) if progress.next_commit else ())
@@ -85,28 +86,30 @@ def _list_unreachable_results(context: Context, progress: JobProgress, reporting
         name
         for name in names & progress.live_objects.keys()
         if can_recompute[group_index := progress.live_objects[name].group_index]
-        and (masks[group_index] & locations.get(name, 0)).bit_count() < context.count_needed_senders(name, group)
+        and (bitmaps[group_index] & locations.get(name, 0)).bit_count() < context.count_needed_senders(name, group)
     }
     return progress.list_unusable_results(unreachable_names)
 
 
 async def find_unreachable_results(context: Context, progress: JobProgress) -> list[TaskResult]:
     """Return the results that the job waits for, and that a responsive quorum can recompute but not repair."""
-    if _list_unreachable_results(context, progress, context.registry.get_responsive_mask(list(context.registry.links))):
+    if _list_unreachable_results(
+        context, progress, context.registry.get_responsive_bitmap(list(context.registry.links))
+    ):
         return _list_unreachable_results(context, progress, await _synchronize_inventories(context))
     return []
 
 
 async def find_lost_objects(context: Context, objects: Mapping[str, LiveObject]) -> set[str]:
     """Return the `objects` of which too few shares for a repair can still exist."""
-    names = _list_lost_names(context, objects, context.registry.get_responsive_mask(list(context.registry.links)))
+    names = _list_lost_names(context, objects, context.registry.get_responsive_bitmap(list(context.registry.links)))
     if names <= context.lost_objects:
         return names
     return _list_lost_names(context, {name: objects[name] for name in names}, await _synchronize_inventories(context))
 
 
 def record_lost_objects(context: Context, names: set[str]) -> None:
-    responsive = context.registry.get_responsive_mask(list(context.registry.links)) & ~context.get_unreadable_mask()
+    responsive = context.registry.get_responsive_bitmap(list(context.registry.links)) & ~context.get_unreadable_bitmap()
     reporters = {name: _get_lacking_workers(context, name, responsive) for name in names}
     for collection in (context.lost_objects, context.loss_reporters):
         collection.clear()

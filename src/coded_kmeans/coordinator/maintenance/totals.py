@@ -37,7 +37,7 @@ class ObsoleteTotals:
                 parts = (each for each in results if each.key.kind == "part")
                 totals.names.update(format_object_name(job_id, "labels", each.attempt_id) for each in parts)
                 totals.pass_count += 1
-            names |= (context.registry.location_masks.keys() & totals.names) - jobs[job_id].live_objects.keys()
+            names |= (context.registry.location_bitmaps.keys() & totals.names) - jobs[job_id].live_objects.keys()
         return names
 
 

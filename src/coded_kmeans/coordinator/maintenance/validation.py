@@ -15,7 +15,7 @@ from coded_kmeans.coordinator.state.audit import create_entry, create_version_en
 from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, REVOCATION_PREFIX, TaskKey, format_manifest_key
 from coded_kmeans.coordinator.state.lifecycle import end_stagings
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.coordinator.state.results import get_member_mask, get_writable_mask
+from coded_kmeans.coordinator.state.results import get_member_bitmap, get_writable_bitmap
 from coded_kmeans.coordinator.state.uploads.staging import Staging, Validation, discard_staging
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
@@ -39,7 +39,7 @@ async def plan_validations(
     indexes_by_location: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
     for index in indexes:
         name = staging.format_staged_name(layout, index, staging.encoding_ids[index])
-        indexes_by_location[staging.segments[index][0], context.registry.location_masks.get(name, 0)].append(index)
+        indexes_by_location[staging.segments[index][0], context.registry.location_bitmaps.get(name, 0)].append(index)
     size = max(block_limit // layout.count_blocks(staging.segments[0][1]), 1)
 
     def create_validation(segment_indexes: list[int]) -> Validation:
@@ -76,16 +76,16 @@ async def divide_validations(context: Context, key: TaskKey, fraction: float, fe
         await context.view.refresh()
 
 
-def get_input_holders(context: Context, group_index: int, task: ValidateTask) -> int:
-    """Return the mask of the usable workers that hold every input of `task`, and can store its outputs."""
-    workers = get_writable_mask(context, group_index)
+def get_input_locations(context: Context, group_index: int, task: ValidateTask) -> int:
+    """Return the bitmap of the usable workers that hold every input of `task`, and can store its outputs."""
+    workers = get_writable_bitmap(context, group_index)
     for name in task.inputs:
-        workers &= context.registry.location_masks.get(name, 0)
+        workers &= context.registry.location_bitmaps.get(name, 0)
     return workers
 
 
 def has_input_quorum(context: Context, group_index: int, task: ValidateTask) -> bool:
-    return get_input_holders(context, group_index, task).bit_count() >= context.cluster.group.quorum
+    return get_input_locations(context, group_index, task).bit_count() >= context.cluster.group.quorum
 
 
 def list_blocked_validations(context: Context, progress: JobProgress, staging: Staging) -> list[Validation]:
@@ -97,14 +97,14 @@ def list_blocked_validations(context: Context, progress: JobProgress, staging: S
             is_blocked = not context.lost_objects.isdisjoint(task.outputs)
         else:
             is_blocked = not has_input_quorum(context, group_index, task)
-        if is_blocked and get_writable_mask(context, group_index).bit_count() >= context.cluster.group.quorum:
+        if is_blocked and get_writable_bitmap(context, group_index).bit_count() >= context.cluster.group.quorum:
             blocked.append(validation)
     return blocked
 
 
 def _is_on_quorum(context: Context, segment: Segment) -> bool:
-    members = get_member_mask(context, segment.group_index)
-    locations = context.registry.location_masks.get(segment.object_name, 0)
+    members = get_member_bitmap(context, segment.group_index)
+    locations = context.registry.location_bitmaps.get(segment.object_name, 0)
     return (locations & members).bit_count() >= context.cluster.group.quorum
 
 

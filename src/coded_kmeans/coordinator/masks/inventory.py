@@ -12,8 +12,8 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.masks.availability import Members, count_tolerated_workers
 from coded_kmeans.coordinator.masks.next_jobs import NextJob, list_owner_ids
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.coordinator.state.results import get_writable_mask
-from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.coordinator.state.results import get_writable_bitmap
+from coded_kmeans.mpc.runtime.messages import build_bitmap, iterate_bitmap
 from coded_kmeans.planning.masks import MAXIMUM_OBJECTS_PER_GROUP, MaskPlan, plan_job_masks
 
 CATCH_UP_SECONDS = 60.0
@@ -52,8 +52,8 @@ class MaskSupply(NamedTuple):
 def get_members(context: Context, group_index: int) -> Members:
     recent = context.registry.get_responsive_workers(context.get_members(group_index), CATCH_UP_SECONDS)
     present = [index for index in recent if not context.registry.links[index].heartbeat.write_error]
-    responsive = build_mask(context.list_usable_workers(group_index))
-    return Members(context.cluster.group, responsive, build_mask(set(present) - context.suspects.excluded_workers))
+    responsive = build_bitmap(context.list_usable_workers(group_index))
+    return Members(context.cluster.group, responsive, build_bitmap(set(present) - context.suspects.excluded_workers))
 
 
 def format_mask_prefix(job_id: str, plan: MaskPlan) -> str:
@@ -76,7 +76,7 @@ def find_objects(context: Context, job_id: str, plan: MaskPlan) -> dict[str, int
     registry, locations = context.registry, dict[str, int]()
     for owner_id in list_owner_ids(context, job_id):
         prefix, names = format_mask_prefix(owner_id, plan), registry.job_objects.get(owner_id, ())
-        locations |= {name: registry.location_masks[name] for name in names if name.startswith(prefix)}
+        locations |= {name: registry.location_bitmaps[name] for name in names if name.startswith(prefix)}
     return locations
 
 
@@ -95,7 +95,7 @@ def measure_supply(context: Context, progress: MaskedJob, plan: MaskPlan, group_
     names = [name for name, bitmap in locations.items() if not members.is_lost(bitmap)]
     complete_names = {name for name in names if members.is_complete(locations[name])}
     other_names = sorted(set(names) - complete_names, key=lambda name: (-locations[name].bit_count(), name))
-    writable_workers = iterate_mask(get_writable_mask(context, group_index))
+    writable_workers = iterate_bitmap(get_writable_bitmap(context, group_index))
     free_sizes = sorted(links[index].heartbeat.free_mask_bytes for index in writable_workers)
     free_bytes = min(free_sizes[count_tolerated_workers(layout.group) :], default=0)
     free_count = free_bytes // plan.mask_format.count_maximum_bytes(layout.group)

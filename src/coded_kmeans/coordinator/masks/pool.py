@@ -37,7 +37,7 @@ from coded_kmeans.coordinator.state.cluster.registry import MISSED_HEARTBEAT_SEC
 from coded_kmeans.coordinator.waiting import POLL_SECONDS
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.leader_load import LeaderPool
-from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, iterate_bitmap
 from coded_kmeans.planning.sizing import predict_task_cost
 
 PERIOD_SECONDS = 0.25
@@ -112,23 +112,23 @@ class MaskPool:
         timely_workers = context.registry.get_responsive_workers(workers, MISSED_HEARTBEAT_SECONDS)
         names = select_objects(
             {name: bitmap for name, bitmap in locations.items() if name not in skipped_names},
-            build_mask(timely_workers if len(timely_workers) >= members.group.quorum else workers),
+            build_bitmap(timely_workers if len(timely_workers) >= members.group.quorum else workers),
             members.group.quorum,
             plan.count_batch_objects(task.block_count),
         )
         for preparation, waiting_task in self._preparations.items():
             for name in () if waiting_task.done() else set(names).intersection(preparation.names):
-                locations[name] |= build_mask(self._poll_unfinished_members(preparation.attempt))
+                locations[name] |= build_bitmap(self._poll_unfinished_members(preparation.attempt))
         common_locations = functools.reduce(operator.and_, (locations[name] for name in names), -1)
         if not names or not members.tolerates_pauses(common_locations, self._predict_paused_count()):
             return task, set()
-        others = set(context.get_members(self._group_index)).difference(iterate_mask(common_locations))
+        others = set(context.get_members(self._group_index)).difference(iterate_bitmap(common_locations))
         return replace(task, masks=tuple(names), mask_format=plan.mask_format), others
 
     def _count_paused_members(self) -> int:
         """Return the number of present members that have missed a heartbeat."""
         registry, indexes = self._context.registry, self._context.get_members(self._group_index)
-        timely = build_mask(registry.get_responsive_workers(indexes, MISSED_HEARTBEAT_SECONDS))
+        timely = build_bitmap(registry.get_responsive_workers(indexes, MISSED_HEARTBEAT_SECONDS))
         return (get_members(self._context, self._group_index).present & ~timely).bit_count()
 
     def _predict_paused_count(self) -> int:
@@ -238,7 +238,7 @@ class MaskPool:
             return None
         workers, omitted_workers = context.get_members(self._group_index), set(context.suspects.excluded_workers)
         if plan.mask_format.serves_one_leader:  # The attempt itself waits for every member that may still lead.
-            present_workers = iterate_mask(get_members(context, self._group_index).present)
+            present_workers = iterate_bitmap(get_members(context, self._group_index).present)
             omitted_workers.update(set(workers).difference(present_workers))
         attempt = Attempt(
             context.registry,
@@ -272,7 +272,7 @@ class MaskPool:
             if not preparation.has_succeeded:
                 self._spent_names.update(preparation.names)
         members = get_members(context, self._group_index)
-        locations = build_mask(attempt.list_workers(attempt.state.finished))
+        locations = build_bitmap(attempt.list_workers(attempt.state.finished))
         is_useful = members.is_complete(locations) if preparation.is_last else members.is_usable(locations)
         if preparation.has_succeeded and is_useful:
             self._delay_seconds = 0.0
@@ -318,7 +318,7 @@ class MaskPool:
             return
         names &= self._find_useless_objects()  # The view now has the job of each of `names`.
         members = get_members(self._context, self._group_index)
-        for index in iterate_mask(
+        for index in iterate_bitmap(
             members.present | members.responsive
         ):  # A paused one needs the space when it resumes.
             self._context.registry.links[index].delete_objects("masks", names)
@@ -326,7 +326,7 @@ class MaskPool:
     def _find_useless_objects(self) -> set[str]:
         """A running job keeps its masks until it ends: a worker that was paused may still need one for an attempt."""
         context, now, group = self._context, self._loop.time(), self._context.cluster.group
-        usable_workers, locations = context.list_usable_workers(self._group_index), context.registry.location_masks
+        usable_workers, locations = context.list_usable_workers(self._group_index), context.registry.location_bitmaps
         members, pending = (
             get_members(context, self._group_index),
             {name for each in self._preparations for name in each.names},

@@ -9,13 +9,13 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.reconfiguration.transfers import count_obsolete_objects, list_untransferred_jobs
 from coded_kmeans.coordinator.recovery.record_table import RecordTable
 from coded_kmeans.errors import UnavailableError
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 
 
 def _find_record_replicas(context: Context, table: RecordTable) -> int:
     """Return the bitmap of the trusted workers that hold every record."""
     view = context.view
-    workers = ~build_mask(view.unverified_workers)
+    workers = ~build_bitmap(view.unverified_workers)
     for scope in (CLUSTER_SCOPE, *view.jobs, *view.tombstones):
         for version in table.get_records(scope):
             workers &= table.get_replicas(version)
@@ -33,14 +33,14 @@ def _find_audit_replicas(context: Context) -> int:
     names = set(filter(is_segment_name, context.registry.job_objects.get(AUDIT_SCOPE, ())))
     segments = {index: frozenset(names & link.objects) for index, link in context.registry.links.items()}
     counts = Counter(segments[index] for index in context.get_members(0) if index in segments)
-    return build_mask(index for index, each in segments.items() if counts[each] >= context.read_quorum)
+    return build_bitmap(index for index, each in segments.items() if counts[each] >= context.read_quorum)
 
 
 def _list_incomplete_groups(context: Context, table: RecordTable) -> tuple[int, ...]:
     if not (target := context.cluster.target_shape):
         return ()
     workers = _find_record_replicas(context, table) & _find_audit_replicas(context)
-    counts = ((workers & build_mask(members)).bit_count() for members in target.groups)
+    counts = ((workers & build_bitmap(members)).bit_count() for members in target.groups)
     return tuple(index for index, count in enumerate(counts) if count < target.group_size - target.fault_threshold)
 
 

@@ -32,7 +32,7 @@ from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX
 from coded_kmeans.coordinator.waiting import ChangeSignal, repeat_forever
 from coded_kmeans.lloyd.layout import ShareLayout
-from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, iterate_bitmap
 
 PERIOD_SECONDS = 0.5
 CONCURRENT_ATTEMPT_COUNT = 4
@@ -103,8 +103,8 @@ class ResultTransferDriver:
             else:
                 pending.append(result)
         if pending:
-            usable = [build_mask(context.list_usable_workers(index)) for index in range(context.cluster.group_count)]
-            locations = context.registry.location_masks
+            usable = [build_bitmap(context.list_usable_workers(index)) for index in range(context.cluster.group_count)]
+            locations = context.registry.location_bitmaps
             senders = {name: locations.get(name, 0) & usable[index] for each in pending for name, index in each.copies}
             layouts = progress.retained_layout, ShareLayout(self._target_group, progress.job.parameters)
             byte_limit = min(MAXIMUM_HOP_BYTES, context.cluster.worker_memory_budget_bytes // BUDGET_DIVISOR)
@@ -125,9 +125,9 @@ class ResultTransferDriver:
         """Return the usable dealers, those of them that hold every input, and the receivers that can store shares."""
         context, registry = self._context, self._context.registry
         dealers = context.list_usable_workers(transfer.sending_group_index)
-        senders = build_mask(dealers)
+        senders = build_bitmap(dealers)
         for part in transfer.parts.values():
-            senders &= registry.location_masks.get(part.input, 0)
+            senders &= registry.location_bitmaps.get(part.input, 0)
         receivers = [
             index
             for index in registry.get_responsive_workers(self._target.groups[transfer.receiving_group_index])
@@ -135,7 +135,7 @@ class ResultTransferDriver:
         ]
         return [
             Slack(dealers, len(dealers) - group.quorum),
-            Slack(list(iterate_mask(senders)), senders.bit_count() - group.decoding_count),
+            Slack(list(iterate_bitmap(senders)), senders.bit_count() - group.decoding_count),
             Slack(receivers, len(receivers) - self._target_group.quorum),
         ]
 

@@ -6,8 +6,8 @@ from coded_kmeans.api.records import is_record_name
 from coded_kmeans.api.result_transfers import find_latest_transfer, format_transfer_name, parse_shape_number
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.coordinator.state.results import get_member_mask
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.coordinator.state.results import get_member_bitmap
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 
 
 def create_redundancy_test(context: Context) -> Callable[[str, int], bool]:
@@ -19,13 +19,13 @@ def create_redundancy_test(context: Context) -> Callable[[str, int], bool]:
     target = context.cluster.target_shape
     assert target
     group, registry = context.cluster.select_shape(target.number).group, context.registry
-    members, excluded = list(map(build_mask, target.groups)), build_mask(context.suspects.excluded_workers)
-    reporting = build_mask(registry.links) | excluded
+    members, excluded = list(map(build_bitmap, target.groups)), build_bitmap(context.suspects.excluded_workers)
+    reporting = build_bitmap(registry.links) | excluded
 
     def has_redundancy(name: str, group_index: int) -> bool:
-        holders = registry.location_masks.get(name, 0) & members[group_index] & ~excluded
-        lacking_count = (members[group_index] & reporting & ~holders).bit_count()
-        return holders.bit_count() >= group.minimum_sender_count and lacking_count <= group.fault_threshold
+        locations = registry.location_bitmaps.get(name, 0) & members[group_index] & ~excluded
+        lacking_count = (members[group_index] & reporting & ~locations).bit_count()
+        return locations.bit_count() >= group.minimum_sender_count and lacking_count <= group.fault_threshold
 
     return has_redundancy
 
@@ -66,18 +66,18 @@ def is_obsolete_object(context: Context, progress: JobProgress, name: str) -> bo
 
 def has_durable_transfer(context: Context, progress: JobProgress) -> bool:
     """Return whether Q members of its group hold each transferred object now. Only then are the old shares deleted."""
-    masks = [get_member_mask(context, index) for index in range(context.cluster.group_count)]
+    bitmaps = [get_member_bitmap(context, index) for index in range(context.cluster.group_count)]
     objects = progress.transfer.list_objects(progress.job.job_id) if progress.transfer else {}
-    locations, quorum = context.registry.location_masks, context.cluster.group.quorum
-    return all((locations.get(name, 0) & masks[index]).bit_count() >= quorum for name, index in objects.items())
+    locations, quorum = context.registry.location_bitmaps, context.cluster.group.quorum
+    return all((locations.get(name, 0) & bitmaps[index]).bit_count() >= quorum for name, index in objects.items())
 
 
 def count_obsolete_objects(context: Context) -> int:
     """Return the number of obsolete objects of which a responsive worker still has a share."""
     registry = context.registry
-    responsive = registry.get_responsive_mask(list(registry.links))
+    responsive = registry.get_responsive_bitmap(list(registry.links))
     return sum(
-        bool(registry.location_masks.get(name, 0) & responsive) and is_obsolete_object(context, progress, name)
+        bool(registry.location_bitmaps.get(name, 0) & responsive) and is_obsolete_object(context, progress, name)
         for job_id, progress in context.view.jobs.items()
         for name in registry.job_objects.get(job_id, {}).keys() - progress.live_objects.keys()
     )

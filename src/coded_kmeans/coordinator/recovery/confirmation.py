@@ -28,7 +28,7 @@ from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.coordinator.state.view import Session
 from coded_kmeans.errors import UnavailableError
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 
 COPY_TIMEOUT_SECONDS = 2.0
 """Without a further copy. A request that needs new generations would otherwise never finish on slow workers."""
@@ -67,7 +67,7 @@ class Confirmation:
         """By job id and `_get_uploads_key`, those of the durable states that REPORTED_PREFIX may hold."""
 
     def _get_responsive_workers(self) -> int:
-        return self._context.registry.get_responsive_mask(list(self._context.registry.links))
+        return self._context.registry.get_responsive_bitmap(list(self._context.registry.links))
 
     async def _wait_for_copies(
         self, scope: str, get_required_count: Callable[[], int]
@@ -83,7 +83,7 @@ class Confirmation:
             workers, poll_time = self._get_responsive_workers(), self._loop.time()
             publisher.publish_records(workers, [CLUSTER_SCOPE])
             if scope != CLUSTER_SCOPE:  # An absent spare stays trusted, so it must hold no unconfirmed change of a job.
-                workers &= ~build_mask(view.placement.spare_workers)
+                workers &= ~build_bitmap(view.placement.spare_workers)
             publisher.publish_pending_records(workers, scope)
             await self._context.registry.changed.wait(COPY_POLL_SECONDS)
             await asyncio.sleep(COPY_POLL_SECONDS / 10)  # Batches the inventory changes of a large group.
@@ -130,7 +130,7 @@ class Confirmation:
         for each in sorted(context.view.tombstones.keys() & {job_id} if job_id else context.view.tombstones):
             records, workers = (
                 publisher.table.get_records(each),
-                ~build_mask(context.view.generation.unverified_workers),
+                ~build_bitmap(context.view.generation.unverified_workers),
             )
             for version in records:
                 workers &= publisher.table.get_replicas(version)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from coded_kmeans.api.record_versions import RecordVersion
 from coded_kmeans.coordinator.state.catalog import Generation, Placement
 from coded_kmeans.coordinator.state.view import Session
-from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, iterate_bitmap
 
 
 class Agreement(IntEnum):
@@ -198,7 +198,7 @@ def handle_event(
             return state, WriteFence(absent_workers=0)
         case Outcome.GENERATION_CONFIRMED:
             workers = {index for _, index in current.placement.former_members}.union(*current.placement.groups)
-            return state, WriteFence(build_mask(workers) & ~state.agreeing_workers)
+            return state, WriteFence(build_bitmap(workers) & ~state.agreeing_workers)
     return state, Action.REFRESH
 
 
@@ -232,7 +232,7 @@ def _select_comparison(state: State, goal: Goal, current: Observation) -> Instru
 def _count_reports(state: State, reporting_workers: int, current: Observation) -> State:
     workers = state.agreeing_workers | reporting_workers
     if state.agreement < Agreement.QUORUM and workers:
-        counts = [(workers & build_mask(members)).bit_count() for members in current.placement.groups]
+        counts = [(workers & build_bitmap(members)).bit_count() for members in current.placement.groups]
         if min(counts) >= current.quorum:
             agreement = Agreement.QUORUM
         elif min(counts) >= current.read_quorum or max(counts) >= current.quorum:
@@ -283,7 +283,7 @@ def activate_generation(generation: Generation, ballot_number: int, unverified_w
         generation,
         state="active",
         number=ballot_number + 1,
-        unverified_workers=tuple(iterate_mask(unverified_workers)),
+        unverified_workers=tuple(iterate_bitmap(unverified_workers)),
         fence_count=0,
         spare_count=None,
         snapshot_number=None,
@@ -296,7 +296,7 @@ def add_fence(generation: Generation, placement: Placement, absent_workers: int,
     return replace(
         generation,
         number=generation.number + 1,
-        unverified_workers=tuple(iterate_mask(absent_workers | build_mask(generation.unverified_workers))),
+        unverified_workers=tuple(iterate_bitmap(absent_workers | build_bitmap(generation.unverified_workers))),
         fence_count=generation.fence_count + 1,
         fence_id=fence_id,
         previous_fence_id=generation.fence_id,
@@ -306,5 +306,5 @@ def add_fence(generation: Generation, placement: Placement, absent_workers: int,
 
 
 def trust_workers(generation: Generation, verified_workers: int) -> Generation:
-    workers = build_mask(generation.unverified_workers) & ~verified_workers
-    return replace(generation, unverified_workers=tuple(iterate_mask(workers)))
+    workers = build_bitmap(generation.unverified_workers) & ~verified_workers
+    return replace(generation, unverified_workers=tuple(iterate_bitmap(workers)))

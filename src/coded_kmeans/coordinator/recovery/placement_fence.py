@@ -9,7 +9,7 @@ from coded_kmeans.api.records import CLUSTER_SCOPE, format_generation_name, form
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.record_table import create_version
 from coded_kmeans.coordinator.state.catalog import Placement
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 
 
 def _locate_record(context: Context, name: str, record: object) -> int:
@@ -23,13 +23,13 @@ def is_placement_fenced(context: Context, placement: Placement) -> bool:
     if not placement.earlier_members or generation.spare_count == placement.rank:
         return True
     copies = _locate_record(context, format_placement_name(placement.rank), placement)
-    if copies & ~build_mask(placement.earlier_members):
+    if copies & ~build_bitmap(placement.earlier_members):
         return True
     # A reconciliation trusts a worker's copy only beside the generation.
     copies &= _locate_record(context, format_generation_name(generation.number), generation)
-    return (copies & ~build_mask(generation.unverified_workers)).bit_count() >= context.read_quorum
+    return (copies & ~build_bitmap(generation.unverified_workers)).bit_count() >= context.read_quorum
 
 
 def find_placement_receivers(context: Context, placement: Placement) -> int:
     """Return the bitmap of the workers that may store `placement` now."""
-    return -1 if is_placement_fenced(context, placement) else build_mask(placement.earlier_members)
+    return -1 if is_placement_fenced(context, placement) else build_bitmap(placement.earlier_members)

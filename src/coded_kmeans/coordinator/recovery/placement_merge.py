@@ -8,7 +8,7 @@ from collections.abc import Mapping
 
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import Placement
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 
 
 def _extends_placement(later: Placement, earlier: Placement) -> bool:
@@ -29,7 +29,7 @@ def _may_have_taken_effect(context: Context, placement: Placement, lacking_worke
     A fence suffices, since a confirmed replacement may have followed it. Earlier releases had none, and Q copies.
     """
     if placement.earlier_members:
-        return (lacking_workers & build_mask(placement.earlier_members)).bit_count() < context.cluster.group.quorum
+        return (lacking_workers & build_bitmap(placement.earlier_members)).bit_count() < context.cluster.group.quorum
     return max(context.count_members(lacking_workers, placement)) < context.read_quorum
 
 

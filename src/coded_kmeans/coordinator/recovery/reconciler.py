@@ -39,7 +39,7 @@ from coded_kmeans.coordinator.state.cluster.leases import LEASE_SECONDS, RENEWAL
 from coded_kmeans.coordinator.state.view import Session
 from coded_kmeans.coordinator.waiting import wait_until
 from coded_kmeans.errors import UnavailableError
-from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, iterate_bitmap
 
 logger = logging.getLogger(__name__)
 
@@ -110,7 +110,7 @@ class Reconciler:
             if not await self._merge_cluster(evidence, reporting, revision):
                 return None
             # An absent spare stays trusted: it may hold a replacement that the reporting workers have missed.
-            trusted = evidence.trusted_workers | build_mask(view.placement.spare_workers) & ~connected
+            trusted = evidence.trusted_workers | build_bitmap(view.placement.spare_workers) & ~connected
             trusted &= ~await self._find_outvoted_workers(evidence, await self._merge_jobs(evidence, revision))
             await self._store_ballot(evidence.ballot_number)
             session, unverified = view.session, ~trusted & (1 << len(context.cluster.worker_addresses)) - 1
@@ -167,7 +167,7 @@ class Reconciler:
                 workers = bitmaps[generations[number]]
                 previous = decode_record(await self._reader.fetch_record(generations[number], workers), Generation)
                 if context.contains_quorums(workers):  # Another member's volume may predate that generation.
-                    trusted &= workers | build_mask(context.view.placement.spare_workers)
+                    trusted &= workers | build_bitmap(context.view.placement.spare_workers)
         trusted &= self._table.get_trusted_workers(previous)
         trusted_records = _restrict_records(records, trusted)
         accepted = dict(trusted_records)
@@ -228,12 +228,12 @@ class Reconciler:
         cluster, empty_workers = self._context.cluster, reporting
         for _, _, workers in self._table.iterate_generations():
             empty_workers &= ~workers
-        spares = build_mask(placement.spare_workers) & ~build_mask(generation.revoked_spares)
+        spares = build_bitmap(placement.spare_workers) & ~build_bitmap(generation.revoked_spares)
         for members in placement.groups:
-            workers = build_mask(members) | spares
+            workers = build_bitmap(members) | spares
             absent, empty_count = workers & ~reporting, (workers & empty_workers).bit_count()
             if absent.bit_count() + min(empty_count, cluster.fault_threshold) >= cluster.group.quorum:
-                return list(iterate_mask(absent))
+                return list(iterate_bitmap(absent))
         return []
 
     async def _merge_jobs(self, evidence: _Evidence, revision: int) -> Writes:

@@ -29,7 +29,7 @@ from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
 from coded_kmeans.coordinator.state.request_fences import check_request_session
 from coded_kmeans.coordinator.state.view import Session
 from coded_kmeans.errors import UnavailableError
-from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, iterate_bitmap
 
 SCAN_SECONDS = 1.0
 REPORT_WAIT_SECONDS = 0.5
@@ -111,7 +111,7 @@ class Recovery:
         context, state, placement = self._context, self._get_state(), self._context.view.placement
         if context.view.is_reconciled and state.agreement == Agreement.QUORUM and state.fencing < Fencing.CONFIRMED:
             workers = sorted({index for _, index in placement.former_members}.union(*placement.groups))
-            available = context.registry.get_responsive_mask(workers) & self._collect_reports()
+            available = context.registry.get_responsive_bitmap(workers) & self._collect_reports()
             if all(
                 available >> each & 1 and not context.registry.links[each].heartbeat.write_error for each in workers
             ):
@@ -226,7 +226,7 @@ class Recovery:
 
     def _collect_reports(self) -> int:
         """Return the bitmap of the workers that have reported all of their records in this session."""
-        workers = build_mask(index for index, report in self._request_reports().items() if report.done())
+        workers = build_bitmap(index for index, report in self._request_reports().items() if report.done())
         return workers & self._context.find_reportable_workers()
 
     async def _await_more_reports(self, report_count: int, deadline: float) -> Outcome:
@@ -243,17 +243,17 @@ class Recovery:
         """
         context, generation = self._context, self._context.view.generation
         copies = self._table.list_unconfirmed_copies()
-        responsive = context.registry.get_responsive_mask(list(context.registry.links))
+        responsive = context.registry.get_responsive_bitmap(list(context.registry.links))
         # Such a worker receives no record that would replace an unreadable one, and its own copies count for nothing.
-        unreadable = context.get_unread_record_mask() & ~self._table.get_trusted_workers(generation)
+        unreadable = context.get_unread_record_bitmap() & ~self._table.get_trusted_workers(generation)
         unreadable *= self._state.agreement == Agreement.QUORUM
         if (copies or unreadable) and self._loop.time() >= self._next_deletion_time:
             self._next_deletion_time = self._loop.time() + SCAN_SECONDS / 2
-            for index in iterate_mask(responsive):
+            for index in iterate_bitmap(responsive):
                 message = DeleteRecords(copies.get(index, {}), generation.number, bool(unreadable >> index & 1))
                 if message.digests or message.includes_unreadable:
                     context.registry.links[index].send(message)
-        verified = machine.trust_workers(generation, responsive & ~build_mask(copies) & self._collect_reports())
+        verified = machine.trust_workers(generation, responsive & ~build_bitmap(copies) & self._collect_reports())
         if (verified := replace(verified, cluster_id=context.cluster.cluster_id)) != generation:
             await self._write_generation(verified)
 
@@ -268,7 +268,7 @@ class Recovery:
         if not reason and state == "reconciling" and (workers := self._reconciler.awaited_workers):
             reason = f"the absent workers {workers} may have replaced others; start them with valid keys"
         reason = reason or self._describe_missing_reports(self._collect_reports(), report_count) or "in progress"
-        responsive_count = min(context.count_members(registry.get_responsive_mask(list(registry.links))))
+        responsive_count = min(context.count_members(registry.get_responsive_bitmap(list(registry.links))))
         if remedy and minimum_count <= responsive_count < report_count and not registry.awaits_first_connections:
             reason += f"; if the others are lost for good, {remedy}"
         return UnavailableError(f"the coordinator is reconciling the metadata with the workers' records: {reason}")
@@ -277,6 +277,6 @@ class Recovery:
         for group_index, count in enumerate(self._context.count_members(reporting_workers)):
             if count < required_count:
                 reason = f"{count} workers of group {group_index} have reported, and {required_count} are needed"
-                workers = list(iterate_mask(self._context.get_unread_record_mask()))
+                workers = list(iterate_bitmap(self._context.get_unread_record_bitmap()))
                 return f"{reason}; workers {workers} cannot read their records" if workers else reason
         return None

@@ -15,7 +15,7 @@ from coded_kmeans.coordinator.recovery.placement_fence import find_placement_rec
 from coded_kmeans.coordinator.recovery.record_table import ExpectedRecords, RecordTable
 from coded_kmeans.coordinator.state.catalog import Generation, Placement
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
-from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, iterate_bitmap
 
 RESEND_SECONDS = 5.0
 MAXIMUM_RECORD_BACKLOG_BYTES = 2**20
@@ -54,7 +54,7 @@ class RecordPublisher:
     def _get_counted_workers(self) -> int:
         """A reconciliation finds and trusts a worker's copy through the latest placement and generation."""
         workers = self._get_cluster_record_replicas("placement", "generation")
-        return workers & ~build_mask(self._context.view.generation.unverified_workers)
+        return workers & ~build_bitmap(self._context.view.generation.unverified_workers)
 
     def _get_cluster_record_replicas(self, *kinds: str) -> int:
         workers = -1
@@ -92,7 +92,7 @@ class RecordPublisher:
 
     def has_durable_records(self, job_id: str) -> bool:
         """Return whether Q workers of each group hold every record of the job now, and none holds a later one."""
-        context, workers = self._context, ~build_mask(self._context.view.generation.unverified_workers)
+        context, workers = self._context, ~build_bitmap(self._context.view.generation.unverified_workers)
         bitmaps = context.registry.record_bitmaps.get(job_id, {})
         for version in self.table.get_records(job_id):
             workers &= bitmaps.get(version, 0)
@@ -108,7 +108,7 @@ class RecordPublisher:
             receivers, is_generation = workers & ~self.table.get_replicas(version), isinstance(record, Generation)
             is_incomplete |= bool(receivers)
             if receivers and parse_object_name(name)[1] != "revocation":
-                receivers &= ~build_mask(context.view.generation.unverified_workers)
+                receivers &= ~build_bitmap(context.view.generation.unverified_workers)
             if receivers and get_record_scope(name) != CLUSTER_SCOPE:
                 receivers &= generation_replicas  # After a rollback, a number that no worker holds is used again.
             if receivers and isinstance(record, Placement):
@@ -122,7 +122,7 @@ class RecordPublisher:
                     seal = next(each for each in records if isinstance(records[each], Seal))
                     seal_replicas = self.table.get_replicas(seal)
                 receivers &= seal_replicas
-            for link in map(context.registry.links.__getitem__, iterate_mask(receivers)):
+            for link in map(context.registry.links.__getitem__, iterate_bitmap(receivers)):
                 times, count = self._resend_times.setdefault(link, {}), link.digest_message_count
                 key = f"{name}:{count}" if is_generation else name  # A generation with an earlier count is ignored.
                 if times.get(key, 0) <= now and link.connection.queued_bytes < MAXIMUM_RECORD_BACKLOG_BYTES:
@@ -165,7 +165,7 @@ class RecordPublisher:
     def release_objects(self, workers: int, names: set[str], deleted_job_ids: tuple[str, ...]) -> None:
         """Delete `names` on `workers`. A worker refuses that once it knows a later generation."""
         context, generations = self._context, list(self.table.iterate_generations())
-        for index in iterate_mask(workers):  # After a rollback, a number that the worker lacks may be used again.
+        for index in iterate_bitmap(workers):  # After a rollback, a number that the worker lacks may be used again.
             number = max((each for each, _, bitmap in generations if bitmap >> index & 1), default=0)
             message = DeleteObjects([], deleted_job_ids, generation_number=min(number, context.view.generation.number))
             context.registry.links[index].delete_objects("released", names, message)

@@ -42,7 +42,7 @@ from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging
 from coded_kmeans.coordinator.state.view import MetadataView
 from coded_kmeans.errors import UnavailableError
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 
 Writes: TypeAlias = dict[str, object | None]
 """In the order in which they must be applied."""
@@ -190,12 +190,12 @@ class JobMerge:
         ]
 
         context = self._context
-        if copies and not context.contains_quorums(build_mask(context.registry.links)):
+        if copies and not context.contains_quorums(build_bitmap(context.registry.links)):
             raise UnavailableError("workers that may hold a complete upload disconnected during the reconciliation")
 
         def count_shares(staging: Staging) -> int:
             names = (staging.format_staged_name(layout, *each) for each in enumerate(staging.encoding_ids))
-            return min((self._context.registry.location_masks.get(name, 0).bit_count() for name in names), default=0)
+            return min((self._context.registry.location_bitmaps.get(name, 0).bit_count() for name in names), default=0)
 
         copied_ids, selected_ids = {each.staging_id for each in copies}, set()
         stored = [each for each in stored if each.state != "discarded"]

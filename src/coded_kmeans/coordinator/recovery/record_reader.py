@@ -9,7 +9,7 @@ import msgspec
 from coded_kmeans.api.record_versions import RecordVersion, compute_copy_digest
 from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
-from coded_kmeans.mpc.runtime.messages import iterate_mask
+from coded_kmeans.mpc.runtime.messages import iterate_bitmap
 
 READ_TIMEOUT_SECONDS = 5.0
 MAXIMUM_TIMEOUT_SECONDS = 160.0
@@ -36,7 +36,7 @@ class RecordReader:
 
     async def fetch_record(self, version: RecordVersion, replicas: int) -> bytes:
         """Ask further `replicas` at growing intervals. A worker that has been that slow is asked last."""
-        indexes = sorted(iterate_mask(replicas), key=self._slow_workers.__contains__)
+        indexes = sorted(iterate_bitmap(replicas), key=self._slow_workers.__contains__)
         reads: dict[asyncio.Task[bytes], int] = {}
         try:
             while indexes or reads:
@@ -54,7 +54,7 @@ class RecordReader:
                 read.cancel()
         self.failed_workers |= replicas
         self._timeouts[version] = min(2 * self._timeouts.get(version, READ_TIMEOUT_SECONDS), MAXIMUM_TIMEOUT_SECONDS)
-        raise UnavailableError(f"none of workers {list(iterate_mask(replicas))} returned record {version.name}")
+        raise UnavailableError(f"none of workers {list(iterate_bitmap(replicas))} returned record {version.name}")
 
     async def fetch_records(
         self, versions: Sequence[RecordVersion], bitmaps: Mapping[RecordVersion, int]

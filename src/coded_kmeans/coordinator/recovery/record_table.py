@@ -34,7 +34,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import Generation, Placement
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.uploads.staging import Staging
-from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, iterate_bitmap
 
 ExpectedRecords: TypeAlias = dict[RecordVersion, object]
 RecordBitmaps: TypeAlias = Mapping[RecordVersion, int]
@@ -133,7 +133,7 @@ class RecordTable:
 
     def get_trusted_workers(self, generation: Generation) -> int:
         """Return a bitmap. A worker receives a generation's record only after its other copies have been verified."""
-        trusted, name = ~build_mask(generation.unverified_workers), format_generation_name(generation.number)
+        trusted, name = ~build_bitmap(generation.unverified_workers), format_generation_name(generation.number)
         for number, version, replicas in self.iterate_generations() if generation.unverified_workers else ():
             if number > generation.number or version == create_version(name, generation):
                 trusted |= replicas
@@ -255,7 +255,7 @@ class RecordTable:
                 )
                 is_suspect = is_republished or is_omitted or is_unknown
                 workers = -1 if difference == "outvoted" else untrusted if is_suspect else 0
-                for index in iterate_mask(bitmaps[version] & workers):
+                for index in iterate_bitmap(bitmaps[version] & workers):
                     digests = copies.setdefault(index, {})
                     if is_unknown and not is_omitted:
                         self._report_unknown_job(index, scope)

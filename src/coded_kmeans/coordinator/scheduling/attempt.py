@@ -28,7 +28,7 @@ from coded_kmeans.coordinator.state.cluster.registry import MISSED_HEARTBEAT_SEC
 from coded_kmeans.coordinator.waiting import ChangeSignal
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad, LeaderPool
-from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, iterate_bitmap
 from coded_kmeans.mpc.slices.messages import RunSchedule
 from coded_kmeans.planning.sizing import predict_task_cost, reserves_memory
 
@@ -107,7 +107,7 @@ class Attempt:
             follows_failure=follows_failure,
             is_urgent=is_urgent,
             lane=lane,
-            ignored_senders=tuple(iterate_mask(self._get_positions(ignored_senders))),
+            ignored_senders=tuple(iterate_bitmap(self._get_positions(ignored_senders))),
         )
         self._changed, self._started_at = ChangeSignal(), self._loop.time()
         self._progress, self._advanced_at = 0, self._started_at
@@ -194,7 +194,7 @@ class Attempt:
             self._changed.notify()
 
     def _get_positions(self, workers: Collection[int]) -> int:
-        return build_mask(position for position, index in enumerate(self._workers) if index in workers)
+        return build_bitmap(position for position, index in enumerate(self._workers) if index in workers)
 
     def _record_heartbeat(self, link: WorkerLink) -> None:
         heartbeat, attempt_id = link.heartbeat, self.plan.attempt_id
@@ -211,7 +211,7 @@ class Attempt:
     def _create_tick(self) -> Tick:
         if self._link_change_count != self._registry.link_change_count:
             self._link_change_count = self._registry.link_change_count
-            self._connected_positions = build_mask(
+            self._connected_positions = build_bitmap(
                 position for position, link in self._links.items() if not link.connection.is_closed
             )
         liveness = self._registry.get_liveness(self._workers)
@@ -292,4 +292,4 @@ class Attempt:
         )
 
     def list_workers(self, positions: int) -> list[int]:
-        return [self.plan.workers[position] for position in iterate_mask(positions)]
+        return [self.plan.workers[position] for position in iterate_bitmap(positions)]

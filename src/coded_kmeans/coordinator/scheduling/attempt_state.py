@@ -18,7 +18,7 @@ among them outweighs a quorum of finished workers. The first rule that applies o
     collecting  VERDICT_COUNT workers reported an invalid upload        Failure(invalid)
     collecting  a worker is named, all reported, or the window is over  Failure(inconsistent)
 
-Nothing is decided while collecting, and no output of a failed attempt is used. Sets of positions are bit masks.
+Nothing is decided while collecting, and no output of a failed attempt is used. Sets of positions are bitmaps.
 """
 
 from collections import Counter
@@ -31,7 +31,7 @@ from coded_kmeans.api.tasks import AssignTask, PrepareTask, RepairTask, ResultTr
 from coded_kmeans.coding.group import SURPLUS_COUNT, GroupParameters
 from coded_kmeans.mpc.runtime.arbiter import Arbiter
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
-from coded_kmeans.mpc.runtime.messages import INPUT_STEP, InputDecision, build_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import INPUT_STEP, InputDecision, build_bitmap, iterate_bitmap
 
 STALL_SECONDS = 8.0
 """How long an attempt may go without progress when waiting cannot help, for example after a lost message."""
@@ -113,14 +113,16 @@ class AttemptState:
         self, plan: Plan, group: GroupParameters, timeout_factor: float, now: float, load: LeaderLoad | None = None
     ) -> None:
         self._plan, self._group, self._timeout_factor = plan, group, timeout_factor
-        self._group_masks = [((1 << group.size) - 1) << start for start in range(0, len(plan.workers), group.size)]
-        self._quorums, self._group_index = [group.quorum] * len(self._group_masks), plan.group_index
+        self._group_bitmaps = [((1 << group.size) - 1) << start for start in range(0, len(plan.workers), group.size)]
+        self._quorums, self._group_index = [group.quorum] * len(self._group_bitmaps), plan.group_index
         if isinstance(task := plan.task, ResultTransferTask):
-            self._group_masks = [self._group_masks[0], build_mask(task.receivers)]
+            self._group_bitmaps = [self._group_bitmaps[0], build_bitmap(task.receivers)]
             self._quorums, self._group_index = [group.quorum, task.receiving_group.quorum], task.sending_group_index
-        self._arbiter = Arbiter(group, load, build_mask(plan.task.targets) if isinstance(plan.task, RepairTask) else 0)
+        self._arbiter = Arbiter(
+            group, load, build_bitmap(plan.task.targets) if isinstance(plan.task, RepairTask) else 0
+        )
         self.finished = self.failed = 0
-        self._awaited = build_mask(position for position, incarnation in enumerate(plan.incarnations) if incarnation)
+        self._awaited = build_bitmap(position for position, incarnation in enumerate(plan.incarnations) if incarnation)
         """The positions of the plan that have not been connected yet, and so may still join."""
         self.awaits_centers = isinstance(plan.task, AssignTask) and plan.task.centers is None
         self.has_avoidable_link = False
@@ -181,13 +183,13 @@ class AttemptState:
             return [Failure("lost", f"a sender of a repair in group {self._plan.group_index} stopped responding")]
         self._advance_timeouts(tick, elapsed_seconds, live)
         if self._timeout_fraction > 1 or self._degraded_seconds > self._timeout_factor * self._degraded_limit:
-            disconnects = map(Disconnect, iterate_mask(responsive & ~build_mask(tick.progress)))
+            disconnects = map(Disconnect, iterate_bitmap(responsive & ~build_bitmap(tick.progress)))
             return [*disconnects, self._describe_stall(responsive)]
         self._arbiter.load.live, self._arbiter.load.timely = live, tick.timely
         self._arbiter.load.stall_fraction = self._timeout_fraction
         self._awaited &= ~tick.connected
-        self._arbiter.load.departed = self._group_masks[0] & ~live & ~self._awaited
-        decisions = self._arbiter.decide(tick.now, responsive & self._group_masks[0])
+        self._arbiter.load.departed = self._group_bitmaps[0] & ~live & ~self._awaited
+        decisions = self._arbiter.decide(tick.now, responsive & self._group_bitmaps[0])
         if self.awaits_centers and tick.centers:
             self.awaits_centers = False
             decisions.append(InputDecision(INPUT_STEP, tick.centers))
@@ -204,12 +206,12 @@ class AttemptState:
         return [] if is_pending and (self._invalid_reasons or not failure.named_workers) else [failure]
 
     def _has_quorums(self, positions: int) -> bool:
-        groups = zip(self._group_masks, self._quorums, strict=True)
-        return all((positions & mask).bit_count() >= quorum for mask, quorum in groups)
+        groups = zip(self._group_bitmaps, self._quorums, strict=True)
+        return all((positions & bitmap).bit_count() >= quorum for bitmap, quorum in groups)
 
     def _has_lost_surplus_sender(self, timely: int) -> bool:
         """Return whether a repair waits for a sender without which a new attempt could proceed."""
-        senders = build_mask(self._plan.task.senders) if isinstance(self._plan.task, RepairTask) else 0
+        senders = build_bitmap(self._plan.task.senders) if isinstance(self._plan.task, RepairTask) else 0
         awaited_count = min(senders.bit_count(), self._group.decoding_count)
         return (
             self._has_quorums(timely)
@@ -218,8 +220,8 @@ class AttemptState:
 
     def _is_complete(self, responsive: int) -> bool:
         if isinstance(self._plan.task, RepairTask):
-            return not build_mask(self._plan.task.targets) & responsive & ~self.finished
-        return (self.finished & self._group_masks[-1]).bit_count() >= self._quorums[-1]
+            return not build_bitmap(self._plan.task.targets) & responsive & ~self.finished
+        return (self.finished & self._group_bitmaps[-1]).bit_count() >= self._quorums[-1]
 
     def _advance_timeouts(self, tick: Tick, elapsed_seconds: float, live: int) -> None:
         previous, self._progress = self._progress, sum(tick.progress.values())
@@ -249,9 +251,9 @@ class AttemptState:
 
     def _describe_stall(self, responsive: int) -> Failure:
         workers, group_index = self._plan.workers, self._group_index
-        links = self._arbiter.find_failing_links(responsive & self._group_masks[0])
-        if not links and (receivers := responsive & ~self._group_masks[0] & ~self.finished):
-            indexes = [workers[position] for position in iterate_mask(receivers)][:REPORTED_LINK_COUNT]
+        links = self._arbiter.find_failing_links(responsive & self._group_bitmaps[0])
+        if not links and (receivers := responsive & ~self._group_bitmaps[0] & ~self.finished):
+            indexes = [workers[position] for position in iterate_bitmap(receivers)][:REPORTED_LINK_COUNT]
             return Failure(
                 "stalled", f"a transfer stalls: links from group {group_index} to workers {indexes} may fail"
             )

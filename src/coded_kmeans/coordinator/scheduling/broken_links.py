@@ -10,7 +10,7 @@ from collections.abc import Collection
 
 from coded_kmeans.coordinator.scheduling.retry_policy import Slack
 from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
-from coded_kmeans.mpc.runtime.messages import build_mask, decode_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, decode_bitmap, iterate_bitmap
 
 AVOIDANCE_SECONDS = 60.0
 """Since a stall or the last omission. At other times a missing connection is probably being established."""
@@ -38,11 +38,13 @@ class BrokenLinks:
 
     def _find_missing_peers(self, workers: Collection[int]) -> dict[int, set[int]]:
         missing_peers: dict[int, set[int]] = {index: set() for index in workers}
-        mask = build_mask(workers)
+        mask = build_bitmap(workers)
         for index in workers:
             heartbeat = self._registry.links[index].heartbeat
-            connected = decode_mask(heartbeat.connected_peers) & ~decode_mask(heartbeat.missing_lane_peers) | 1 << index
-            for peer in iterate_mask(mask & ~connected):
+            connected = (
+                decode_bitmap(heartbeat.connected_peers) & ~decode_bitmap(heartbeat.missing_lane_peers) | 1 << index
+            )
+            for peer in iterate_bitmap(mask & ~connected):
                 missing_peers[index].add(peer)
                 missing_peers[peer].add(index)
         return missing_peers

@@ -21,7 +21,7 @@ from coded_kmeans.coordinator.waiting import wait_until
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.lloyd.validation import can_locate_wrong_shares
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 
 DISCARD_TIMEOUT_SECONDS = 5.0
 
@@ -97,8 +97,8 @@ class FaultHandler:
             if not registry.get_responsive_workers([worker_index]):
                 return False
             link = registry.links[worker_index]
-            others = build_mask(context.list_usable_workers(self._group_index)) & ~(1 << worker_index)
-            other_suspects = others & build_mask(context.suspects.suspect_workers)
+            others = build_bitmap(context.list_usable_workers(self._group_index)) & ~(1 << worker_index)
+            other_suspects = others & build_bitmap(context.suspects.suspect_workers)
             names = sorted(link.objects.intersection(inputs))
             # A quorum of copies remains, or one less with S workers down. Repair makes missing ones first, but
             # staged ones only once fewer than a quorum remain.
@@ -106,13 +106,13 @@ class FaultHandler:
                 group.quorum - (is_staged or others.bit_count() < group.quorum), group.minimum_sender_count
             )
             for name in names:
-                copies = registry.location_masks[name] & others
+                copies = registry.location_bitmaps[name] & others
                 if other_suspects & ~copies or copies.bit_count() < count_retained_shares(
                     context, name, group, needed_count
                 ):
                     return False
             critical_names = [
-                name for name in names if (registry.location_masks[name] & others).bit_count() == group.decoding_count
+                name for name in names if (registry.location_bitmaps[name] & others).bit_count() == group.decoding_count
             ]
             for name in () if is_staged else critical_names:
                 if not await self._check_other_copies(worker_index, group, name):

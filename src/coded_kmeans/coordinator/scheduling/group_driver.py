@@ -28,7 +28,7 @@ from coded_kmeans.coordinator.scheduling.validation_merger import ValidationMerg
 from coded_kmeans.coordinator.state import lifecycle, warm_start
 from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX, TaskKey, TaskResult
 from coded_kmeans.coordinator.state.progress import ReadyTask
-from coded_kmeans.coordinator.state.results import get_writable_mask, write_while_running
+from coded_kmeans.coordinator.state.results import get_writable_bitmap, write_while_running
 from coded_kmeans.coordinator.waiting import (
     POLL_SECONDS,
     ChangeSignal,
@@ -39,7 +39,7 @@ from coded_kmeans.coordinator.waiting import (
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.runtime.leader_load import LeaderPool
-from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, iterate_bitmap
 from coded_kmeans.planning.sizing import predict_task_cost, reserves_memory
 
 PERIOD_SECONDS = 0.25
@@ -298,17 +298,21 @@ class GroupDriver:
         Workers that cannot store an output count as down, unless that leaves no quorum.
         """
         context = self._context
-        masks = [build_mask(context.list_usable_workers(index)) for index in self._list_groups(ready)]
+        bitmaps = [build_bitmap(context.list_usable_workers(index)) for index in self._list_groups(ready)]
         for name in ready.task.inputs:
-            masks[0] &= context.registry.location_masks.get(name, 0)
+            bitmaps[0] &= context.registry.location_bitmaps.get(name, 0)
         for position, index in enumerate(self._list_groups(ready)):
-            if (writable_mask := masks[position] & get_writable_mask(context, index)).bit_count() >= ready.group.quorum:
-                masks[position] = writable_mask
+            if (
+                writable_bitmap := bitmaps[position] & get_writable_bitmap(context, index)
+            ).bit_count() >= ready.group.quorum:
+                bitmaps[position] = writable_bitmap
         return [
             Slack(
-                list(iterate_mask(mask)), mask.bit_count() - ready.group.quorum, context.list_dispensable_workers(index)
+                list(iterate_bitmap(bitmap)),
+                bitmap.bit_count() - ready.group.quorum,
+                context.list_dispensable_workers(index),
             )
-            for index, mask in zip(self._list_groups(ready), masks, strict=True)
+            for index, bitmap in zip(self._list_groups(ready), bitmaps, strict=True)
         ]
 
     def _avoid_broken_links(self, ready: ReadyTask) -> tuple[set[int], list[Slack]]:

@@ -24,7 +24,7 @@ from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX
 from coded_kmeans.coordinator.state.uploads.storage_checks import check_free_disk
 from coded_kmeans.coordinator.waiting import repeat_forever, retry_until_available
 from coded_kmeans.errors import RefusedError
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 from coded_kmeans.planning.sizing import (
     BATCHES_IN_FLIGHT,
     choose_batch_sizes,
@@ -116,9 +116,9 @@ class BatchMover:
 
     def _has_quorums(self, batch: Batch, receiver_index: int) -> bool:
         context = self._context
-        senders = build_mask(context.list_usable_workers(self._group_index))
+        senders = build_bitmap(context.list_usable_workers(self._group_index))
         for name in batch.object_names:
-            senders &= context.registry.location_masks.get(name, 0)
+            senders &= context.registry.location_bitmaps.get(name, 0)
         return senders.bit_count() >= context.cluster.group.quorum and context.has_quorum(receiver_index)
 
     def _has_disk_space(self, progress: JobProgress, batch: Batch, receiver_index: int) -> bool:

@@ -16,7 +16,7 @@ from coded_kmeans.api.messages import Groups
 from coded_kmeans.api.tasks import RepairTask
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import LiveObject
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 from coded_kmeans.planning.programs import build_program
 
 MAXIMUM_BYTES_PER_SECOND = 16 * 2**20
@@ -96,4 +96,4 @@ class RepairPacer:
                 repair_seconds = sum(each.format.byte_count for each in missing) / self._get_rate()
                 if elapsed_seconds < repair_seconds and now - link.accepted_at < MAXIMUM_TOTAL_DEFERRAL_SECONDS:
                     deferred.append(link.index)
-        self.deferred_workers = build_mask(deferred)
+        self.deferred_workers = build_bitmap(deferred)

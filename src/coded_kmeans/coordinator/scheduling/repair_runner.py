@@ -8,7 +8,7 @@ from typing import Any, TypeAlias
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.retry_policy import RetryPolicy
 from coded_kmeans.coordinator.waiting import ChangeSignal
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 
 DETACH_SECONDS = 2.0
 """After this time a repair continues beside the next ones, which leave out its unfinished targets."""
@@ -17,7 +17,7 @@ DETACH_SECONDS = 2.0
 @dataclass(eq=False)
 class Repair:
     targets: int
-    """A mask of worker indexes."""
+    """A bitmap of worker indexes."""
     policy: RetryPolicy | None
     """That of the series of failed repairs which this one continues."""
     attempt: Attempt | None = None
@@ -25,7 +25,7 @@ class Repair:
 
     def get_unfinished_targets(self) -> int:
         finished = self.attempt.list_workers(self.attempt.state.finished) if self.attempt else ()
-        return self.targets & ~build_mask(finished)
+        return self.targets & ~build_bitmap(finished)
 
 
 RepairFunction: TypeAlias = Callable[[Repair], Coroutine[Any, Any, RetryPolicy | None]]
@@ -39,11 +39,11 @@ class RepairRunner:
         """By the key of each series of failed repairs."""
 
     def get_busy_workers(self) -> int:
-        """Return the mask of the workers that a running repair serves."""
-        mask = 0
+        """Return the bitmap of the workers that a running repair serves."""
+        bitmap = 0
         for repair in self.repairs:
-            mask |= repair.get_unfinished_targets()
-        return mask
+            bitmap |= repair.get_unfinished_targets()
+        return bitmap
 
     async def run_repair(self, targets: int, run: RepairFunction, series_key: Hashable = None) -> None:
         """Return when `run` has, or when its attempt has taken DETACH_SECONDS. `run` returns the next policy."""

@@ -32,10 +32,10 @@ from coded_kmeans.coordinator.state.catalog import TaskKey
 from coded_kmeans.coordinator.state.cluster.registry import MISSED_HEARTBEAT_SECONDS
 from coded_kmeans.coordinator.state.inventory_cache import InventoryCache, list_incomplete_objects
 from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject, ReadyTask
-from coded_kmeans.coordinator.state.results import get_writable_mask, list_objects_without_quorum
+from coded_kmeans.coordinator.state.results import get_writable_bitmap, list_objects_without_quorum
 from coded_kmeans.coordinator.state.uploads.missing_shares import describe_staged_objects
 from coded_kmeans.fields.binary import BINARY_FIELD
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 
 NEEDED_SCAN_SECONDS = 0.05
 IDLE_SCAN_SECONDS = 0.25
@@ -108,17 +108,17 @@ class GroupRepairer:
         return sender_count >= context.count_needed_senders(name, group)
 
     def _get_eligible_targets(self, is_background: bool) -> int:
-        """Return the mask of the usable workers that can store shares, and have not failed recently."""
+        """Return the bitmap of the usable workers that can store shares, and have not failed recently."""
         context, now = self._context, self._loop.time()
-        delayed_workers = build_mask(
+        delayed_workers = build_bitmap(
             index
             for index, (failed_at, delay_seconds) in self._target_failures.items()
             if now < failed_at + (delay_seconds if is_background else FAILED_TARGET_DELAY_SECONDS)
         )
-        return get_writable_mask(context, self._group_index) & ~delayed_workers
+        return get_writable_bitmap(context, self._group_index) & ~delayed_workers
 
     def _record_target_outcomes(self, attempt: Attempt, task: RepairTask) -> None:
-        for index in attempt.list_workers(attempt.state.finished & build_mask(task.targets)):
+        for index in attempt.list_workers(attempt.state.finished & build_bitmap(task.targets)):
             self._target_failures.pop(index, None)
         for index in attempt.list_workers(attempt.state.failed):
             _, delay_seconds = self._target_failures.get(index, (0.0, FAILED_TARGET_DELAY_SECONDS / 2))
@@ -136,10 +136,12 @@ class GroupRepairer:
         """Return a repair of live or `staged_objects` that the same senders hold. Update `missing_since`."""
         context, group, now = self._context, self._context.cluster.group, self._loop.time()
         members = context.get_members(self._group_index)
-        responsive = build_mask(context.list_usable_workers(self._group_index))
+        responsive = build_bitmap(context.list_usable_workers(self._group_index))
         eligible = self._get_eligible_targets(is_background)
-        masks = context.registry.location_masks
-        locations = {name: mask & responsive for name in names if (mask := masks.get(name, 0)) & eligible != eligible}
+        bitmaps = context.registry.location_bitmaps
+        locations = {
+            name: bitmap & responsive for name in names if (bitmap := bitmaps.get(name, 0)) & eligible != eligible
+        }
         missing = {name: missing_since.get(name, now) for name in locations}
         missing_since.clear()
         missing_since.update(missing)
@@ -244,11 +246,11 @@ class GroupRepairer:
         """Return whether `reason` names an object without a linear checksum. Its repair then awaits more senders."""
         context, members = self._context, self._context.get_members(self._group_index)
         names = [name for name in task.element_counts if describe_missing_checksum(name) in reason]
-        context.unchecked_senders.update(dict.fromkeys(names, build_mask(members[each] for each in task.senders)))
+        context.unchecked_senders.update(dict.fromkeys(names, build_bitmap(members[each] for each in task.senders)))
         return bool(names)
 
     async def _start_task(self, runner: RepairRunner, task: RepairTask, validation: ReadyTask | None = None) -> None:
-        targets = build_mask(map(self._context.get_members(self._group_index).__getitem__, task.targets))
+        targets = build_bitmap(map(self._context.get_members(self._group_index).__getitem__, task.targets))
         await runner.run_repair(
             targets, functools.partial(self._run_task, task, validation), validation.key if validation else None
         )

@@ -13,7 +13,7 @@ from typing import cast
 
 from coded_kmeans.api.tasks import ValidateTask
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.maintenance.validation import get_input_holders
+from coded_kmeans.coordinator.maintenance.validation import get_input_locations
 from coded_kmeans.coordinator.state.catalog import TaskKey
 from coded_kmeans.coordinator.state.progress import ReadyTask
 
@@ -104,8 +104,8 @@ class ValidationMerger:
         """Only tasks of one job with their inputs on the same workers are merged, so merging costs no quorum."""
         tasks_by_location = defaultdict(list)
         for each in tasks:
-            holders = get_input_holders(self._context, each.group_index, cast(ValidateTask, each.task))
-            tasks_by_location[each.key.job_id, holders].append(each)
+            locations = get_input_locations(self._context, each.group_index, cast(ValidateTask, each.task))
+            tasks_by_location[each.key.job_id, locations].append(each)
         for located in tasks_by_location.values():
             yield from _partition_tasks(located)
 

@@ -79,8 +79,8 @@ class WorkerSynchronizer:
         for group_index, members in enumerate(view.placement.groups):
             lease = view.leases.get(format_group_resource(group_index))
             if lease is None or lease.coordinator_index == context.index:
-                own_workers |= context.registry.get_responsive_mask(members)
-        all_workers = context.registry.get_responsive_mask(list(context.registry.links))
+                own_workers |= context.registry.get_responsive_bitmap(members)
+        all_workers = context.registry.get_responsive_bitmap(list(context.registry.links))
         if view.is_reconciled:
             # Spares enforce revocations too, and a replaced worker must not complete a quorum of its old group.
             self._publisher.publish_records(all_workers, [CLUSTER_SCOPE])
@@ -89,7 +89,7 @@ class WorkerSynchronizer:
                 target := context.cluster.target_shape
             ):  # An absent spare stays trusted, so it gets only durable records.
                 durable_scopes = dict.fromkeys(filter(self._publisher.has_durable_records, scopes))
-                receivers = own_workers | context.registry.get_responsive_mask(target.members)
+                receivers = own_workers | context.registry.get_responsive_bitmap(target.members)
                 self._publisher.publish_records(receivers, durable_scopes)
                 scopes = [each for each in scopes if each not in durable_scopes]
             self._publisher.publish_records(own_workers, scopes)

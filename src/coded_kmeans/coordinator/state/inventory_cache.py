@@ -5,7 +5,7 @@ from typing import Generic, TypeVar
 
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 
 Result = TypeVar("Result")
 
@@ -31,7 +31,7 @@ class InventoryCache(Generic[Result]):
 
 def list_incomplete_objects(context: Context, progress: JobProgress) -> dict[str, LiveObject]:
     """Return the live objects that a connected member of their group lacks."""
-    connected, locations = build_mask(context.registry.links), context.registry.location_masks
-    masks = [build_mask(members) & connected for members in context.view.placement.groups]
+    connected, locations = build_bitmap(context.registry.links), context.registry.location_bitmaps
+    bitmaps = [build_bitmap(members) & connected for members in context.view.placement.groups]
     objects = progress.live_objects.items()
-    return {name: each for name, each in objects if masks[each.group_index] & ~locations.get(name, 0)}
+    return {name: each for name, each in objects if bitmaps[each.group_index] & ~locations.get(name, 0)}

@@ -7,18 +7,18 @@ from coded_kmeans.api.records import Commit
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 
 
-def get_member_mask(context: Context, group_index: int) -> int:
+def get_member_bitmap(context: Context, group_index: int) -> int:
     """Return the members whose shares count towards a quorum."""
-    return build_mask(context.get_members(group_index)) & ~build_mask(context.suspects.excluded_workers)
+    return build_bitmap(context.get_members(group_index)) & ~build_bitmap(context.suspects.excluded_workers)
 
 
-def get_writable_mask(context: Context, group_index: int) -> int:
+def get_writable_bitmap(context: Context, group_index: int) -> int:
     """Return the usable members that can store shares."""
     links = context.registry.links
-    return build_mask(
+    return build_bitmap(
         index for index in context.list_usable_workers(group_index) if not links[index].heartbeat.write_error
     )
 
@@ -28,12 +28,12 @@ def list_objects_without_quorum(context: Context, commit: Commit) -> list[str]:
 
     The fallback centers are no result of an iteration, so no commit waits for their repair.
     """
-    members = [get_member_mask(context, index) for index in range(context.cluster.group_count)]
-    locations, quorum = context.registry.location_masks, context.cluster.group.quorum
+    members = [get_member_bitmap(context, index) for index in range(context.cluster.group_count)]
+    locations, quorum = context.registry.location_bitmaps, context.cluster.group.quorum
     return [
         name
         for name in filter(None, (*commit.centers, *commit.releases, commit.counts, commit.statistics, *commit.labels))
-        if all((locations.get(name, 0) & mask).bit_count() < quorum for mask in members)
+        if all((locations.get(name, 0) & bitmap).bit_count() < quorum for bitmap in members)
     ]
 
 

@@ -13,7 +13,7 @@ from coded_kmeans.coordinator.scheduling.group_driver import MAXIMUM_INLINE_CLUS
 from coded_kmeans.coordinator.state.inventory_cache import InventoryCache
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.status.forecast import Forecast, PassCost, PassCosts
-from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, iterate_bitmap
 from coded_kmeans.planning.masks import MaskPlan
 from coded_kmeans.planning.sizing import BATCHES_IN_FLIGHT, FRAME_PRICE_BYTES, predict_task_cost
 from coded_kmeans.planning.uplinks import find_worker_rate
@@ -42,15 +42,15 @@ def _find_row_holders(context: Context, progress: JobProgress) -> int:
     """Return the bitmap of the members that hold all of a running job's rows in their group."""
     if progress.job.state != "running":
         return 0
-    bitmaps = list(map(build_mask, context.view.placement.groups))
+    bitmaps = list(map(build_bitmap, context.view.placement.groups))
     for segment in (each for manifest in progress.manifests for each in manifest.segments):
-        bitmaps[segment.group_index] &= context.registry.location_masks.get(segment.object_name, 0)
+        bitmaps[segment.group_index] &= context.registry.location_bitmaps.get(segment.object_name, 0)
     return sum(bitmaps)
 
 
 def _count_absent_sites(context: Context, row_holders: int) -> int:
     """Count the inventory's sites without a responsive member among `row_holders`. A wiped site awaits its repair."""
-    sites, workers = list_worker_sites(context.cluster), list(iterate_mask(row_holders))
+    sites, workers = list_worker_sites(context.cluster), list(iterate_bitmap(row_holders))
     present_sites = {sites[index] for index in context.registry.get_responsive_workers(workers)}
     return sum(site.name not in present_sites for site in context.cluster.sites)
 

@@ -19,7 +19,7 @@ from coded_kmeans.mpc.runtime.codeword import CHECKSUM_BYTES, Codeword, append_c
 from coded_kmeans.mpc.runtime.cost import Hop
 from coded_kmeans.mpc.runtime.deal import watch_deals
 from coded_kmeans.mpc.runtime.dealing import Contribution, Dealing, DealRound, Part, verify_polynomials
-from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, encode_bitmap, iterate_bitmap
 from coded_kmeans.mpc.runtime.program import Program, Sharing
 from coded_kmeans.mpc.runtime.session import Session, Step
 
@@ -171,17 +171,17 @@ class PivotExchange(CoordinateDealer):
         received_deals: list[int] = []
         owner_tasks: dict[int, asyncio.Task[None]] = {}
         unsent_openings = deque[tuple[int, int]]()
-        missing = build_mask(range(pivot_count := len(chunks[0])))
+        missing = build_bitmap(range(pivot_count := len(chunks[0])))
 
         def report_deals(is_urgent: bool) -> None:
             session.channel.report(
-                PivotReport(step.number, self._roles, tuple(map(encode_mask, received_deals))), is_urgent
+                PivotReport(step.number, self._roles, tuple(map(encode_bitmap, received_deals))), is_urgent
             )
 
         def record_deals(round_index: int, owners: int) -> None:
             nonlocal missing
-            for owner in iterate_mask(owners & ~received_deals[round_index]):
-                missing &= ~build_mask(rounds[round_index][owner])
+            for owner in iterate_bitmap(owners & ~received_deals[round_index]):
+                missing &= ~build_bitmap(rounds[round_index][owner])
             received_deals[round_index] = owners
             report_deals(is_urgent=not missing)
 

@@ -16,7 +16,7 @@ import msgspec
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.runtime.arbiter import ReceiptTable
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
-from coded_kmeans.mpc.runtime.messages import Decision, Report, build_mask, decode_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import Decision, Report, build_bitmap, decode_bitmap, iterate_bitmap
 
 NO_OWNER = -1
 MINIMUM_REASSIGNMENT_SECONDS = 0.1
@@ -39,7 +39,7 @@ class PivotReport(Report, frozen=True):
 
     roles: Roles
     owners: tuple[bytes, ...]
-    """For each round, the bitmask of the pivot owners whose deal the worker holds."""
+    """For each round, the bitmap of the pivot owners whose deal the worker holds."""
 
     def create_agreement(self, group: GroupParameters, dealers: Sequence[int], load: LeaderLoad) -> "PivotAgreement":
         return PivotAgreement(group, self.step, self.roles, dealers, load)
@@ -68,7 +68,7 @@ class PivotAgreement:
     ) -> None:
         self._group, self._step, self._row_count, self._load = group, step, roles.pivot_count, load or LeaderLoad()
         instances = range(roles.instance_count)
-        self._role_holders = [build_mask(roles.get_free_owners(dealers, instance)) for instance in instances]
+        self._role_owners = [build_bitmap(roles.get_free_owners(dealers, instance)) for instance in instances]
         self._reported: dict[int, list[int]] = {}  # Ordered by the time of the latest report.
         self._receipts = ReceiptTable[tuple[int, int]](group.quorum)
         self._candidates: list[list[tuple[int, int]]] = [[] for _ in range(roles.instance_count * roles.pivot_count)]
@@ -77,15 +77,15 @@ class PivotAgreement:
         self._reassign_at: float | None = None
 
     def record_report(self, position: int, report: PivotReport) -> None:
-        previous, owners = self._reported.pop(position, []), [decode_mask(mask) for mask in report.owners]
-        for round_index, mask in enumerate(owners):
-            for owner in iterate_mask(mask & ~previous[round_index] if round_index < len(previous) else mask):
-                self._receipts.masks[round_index, owner] |= 1 << position
+        previous, owners = self._reported.pop(position, []), [decode_bitmap(bitmap) for bitmap in report.owners]
+        for round_index, bitmap in enumerate(owners):
+            for owner in iterate_bitmap(bitmap & ~previous[round_index] if round_index < len(previous) else bitmap):
+                self._receipts.bitmaps[round_index, owner] |= 1 << position
         self._reported[position] = owners
 
     def list_eligible_workers(self, instance: int, round_index: int, workers: list[int]) -> list[int]:
         """Return those of `workers` that may own a pivot of `instance` in round `round_index`."""
-        return [worker for worker in workers if not self._role_holders[instance] >> worker & 1]
+        return [worker for worker in workers if not self._role_owners[instance] >> worker & 1]
 
     def _assign_pivots(self, pivots: Iterable[int], workers: list[int], responsive: int) -> PivotAssignment | None:
         """Spread `pivots` evenly over the eligible ones of `workers`, which are in the order of preference."""
@@ -99,7 +99,7 @@ class PivotAgreement:
             for pivot, owner in zip(instance_pivots, sorted(eligible, key=loads.__getitem__), strict=False):
                 owners[pivot] = owner
                 loads[owner] += 1
-                self._role_holders[instance] |= 1 << owner
+                self._role_owners[instance] |= 1 << owner
                 self._candidates[pivot].append((self._round_count, owner))
         if not loads:
             return None
@@ -127,7 +127,7 @@ class PivotAgreement:
             self._assigned_at, owners = now, timely_workers if has_timely_quorum else workers
             return self._assign_pivots(range(len(self._candidates)), owners, responsive)
         best = [
-            max(candidates, key=lambda deal: (self._receipts.count_holders(deal, responsive), deal))
+            max(candidates, key=lambda deal: (self._receipts.count_locations(deal, responsive), deal))
             for candidates in self._candidates
         ]
         held = set(self._receipts.select_common(dict.fromkeys(best), responsive, lambda deal: deal[1]))

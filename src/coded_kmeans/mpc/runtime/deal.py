@@ -13,13 +13,13 @@ from coded_kmeans.coding.lagrange import Points, get_code
 from coded_kmeans.fields.field import Field
 from coded_kmeans.mpc.runtime.cost import Hop
 from coded_kmeans.mpc.runtime.dealing import Contribution, DealRound, Generator, Part
-from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealDecision, DealReport, encode_mask
+from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealDecision, DealReport, encode_bitmap
 from coded_kmeans.mpc.runtime.pads import PadPool, Pads
 from coded_kmeans.mpc.runtime.session import Session, Step
 
 
 def watch_deals(session: Session, step: Step, hops: range, on_deal: Callable[[int], None]) -> None:
-    """Whenever a dealer's message has arrived in all `hops`, pass the bitmask of all such dealers to `on_deal`."""
+    """Whenever a dealer's message has arrived in all `hops`, pass the bitmap of all such dealers to `on_deal`."""
     part_counts: Counter[int] = Counter()
     complete_dealers = 0
 
@@ -67,7 +67,7 @@ class Deal:
     def _report_deals(self, session: Session, dealers: int) -> None:
         if not self.dealers:
             is_urgent = dealers.bit_count() in (self._group.quorum, self._group.size)
-            session.channel.report(DealReport(DEAL_STEP, encode_mask(dealers)), is_urgent)
+            session.channel.report(DealReport(DEAL_STEP, encode_bitmap(dealers)), is_urgent)
 
     async def run(self, session: Session, late_positions: Points) -> None:
         """Deal, and keep the shares of the agreed dealers. Members of a receiving group only learn the decision."""

@@ -1,4 +1,4 @@
-"""What the concurrent attempts of one group know about each other's leaders. Sets of positions are bitmasks."""
+"""What the concurrent attempts of one group know about each other's leaders. Sets of positions are bitmaps."""
 
 import functools
 import math
@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 
 SLOW_LEADER_SECONDS = 30.0
 """For this long after a later run has overtaken its own, a worker leads only if no other can."""
@@ -93,7 +93,7 @@ class LeaderPool:
         return max([1.0, *(load.step_seconds / FAST_STEP_SECONDS for load in self.loads)])
 
     def find_starting_leaders(self, lane: int) -> int:
-        return build_mask(
+        return build_bitmap(
             position for load in self.list_loads(lane) if load.is_starting for position in load.run_weights
         )
 
@@ -103,7 +103,7 @@ class LeaderPool:
             self._lateness[position] += weight * (late_count / count - self._lateness[position])
 
     def find_late_followers(self, late_fraction: float) -> int:
-        return build_mask(position for position, lateness in self._lateness.items() if lateness > late_fraction)
+        return build_bitmap(position for position, lateness in self._lateness.items() if lateness > late_fraction)
 
     def record_progress(self, runs: Sequence[tuple[int, float]], lane: int = 0) -> None:
         """Compare one batch's `runs` in one interval. Each is a leader and the fraction of the steps that it made.
@@ -130,8 +130,8 @@ class LeaderPool:
         self._slow_times[position] = now
 
     def find_slow_leaders(self, now: float, speed_limit: float) -> int:
-        overtaken = build_mask(each for each, time in self._slow_times.items() if now < time + SLOW_LEADER_SECONDS)
-        return overtaken | build_mask(position for position, speed in self._speeds.items() if speed < speed_limit)
+        overtaken = build_bitmap(each for each, time in self._slow_times.items() if now < time + SLOW_LEADER_SECONDS)
+        return overtaken | build_bitmap(position for position, speed in self._speeds.items() if speed < speed_limit)
 
 
 class LeaderLoad:
@@ -180,7 +180,7 @@ class LeaderLoad:
         if self.lacks_pads and not self.has_spare_epoch_memory and any(load.is_advancing for load in others):
             return True
         others = [load for load in others if load.lane == self.lane and (load.is_advancing or not load.awaited_leaders)]
-        return any(self.awaited_leaders & build_mask(load.run_weights) for load in others)
+        return any(self.awaited_leaders & build_bitmap(load.run_weights) for load in others)
 
     def find_reserved_leaders(self) -> int:
         """Return the positions that older attempts of the lane wait for."""

@@ -3,7 +3,7 @@
 An operation that needs all workers to make the same choice defines a `Report`, a `Decision` and an `Agreement`, and
 lists the first two in mpc/agreements.py. The runtime knows only these base classes, and the agreement on the deal.
 
-A bitmask is a set of positions: an integer in memory, and little-endian bytes in a message.
+A bitmap is a set of positions: an integer in memory, and little-endian bytes in a message.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -36,7 +36,7 @@ class Agreement(Protocol):
         """Record a report of the type that created this agreement."""
 
     def decide(self, now: float, responsive: int) -> Decision | None:
-        """Return the next decision, if there is one. Only the positions in the bitmask `responsive` count."""
+        """Return the next decision, if there is one. Only the positions in the bitmap `responsive` count."""
 
 
 class Report(msgspec.Struct, frozen=True, tag=True):
@@ -51,14 +51,14 @@ class Report(msgspec.Struct, frozen=True, tag=True):
 
 class DealReport(Report, frozen=True):
     dealers: bytes
-    """The bitmask of the dealers from whom the worker has received every part."""
+    """The bitmap of the dealers from whom the worker has received every part."""
 
 
 class BlockedReport(Report, frozen=True):
     """Decides nothing. It only serves to name the failing links of a stall."""
 
     senders: bytes
-    """The bitmask of the positions that have answered in a hop that still lacks answers. Empty once it has ended."""
+    """The bitmap of the positions that have answered in a hop that still lacks answers. Empty once it has ended."""
 
 
 class DealDecision(Decision, frozen=True):
@@ -71,24 +71,24 @@ class InputDecision(Decision, frozen=True):
     """Of the deferred input's object. Later tags depend on it, so workers with different names exchange nothing."""
 
 
-def build_mask(positions: Iterable[int]) -> int:
-    """Return the bitmask in which exactly the bits `positions` are set."""
+def build_bitmap(positions: Iterable[int]) -> int:
+    """Return the bitmap in which exactly the bits `positions` are set."""
     return sum(1 << position for position in set(positions))
 
 
-def iterate_mask(mask: int) -> Iterator[int]:
-    """Yield the positions in `mask`, in ascending order."""
-    while mask:
-        lowest_bit = mask & -mask
+def iterate_bitmap(bitmap: int) -> Iterator[int]:
+    """Yield the positions in `bitmap`, in ascending order."""
+    while bitmap:
+        lowest_bit = bitmap & -bitmap
         yield lowest_bit.bit_length() - 1
-        mask ^= lowest_bit
+        bitmap ^= lowest_bit
 
 
-def encode_mask(mask: int) -> bytes:
-    """Return `mask` in the form that messages carry."""
-    return mask.to_bytes((mask.bit_length() + 7) // 8, "little")
+def encode_bitmap(bitmap: int) -> bytes:
+    """Return `bitmap` in the form that messages carry."""
+    return bitmap.to_bytes((bitmap.bit_length() + 7) // 8, "little")
 
 
-def decode_mask(data: bytes) -> int:
-    """Invert `encode_mask`."""
+def decode_bitmap(data: bytes) -> int:
+    """Invert `encode_bitmap`."""
     return int.from_bytes(data, "little")

@@ -17,7 +17,7 @@ from coded_kmeans.coding.group import POINT_COUNT, GroupParameters
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.random import RandomStream
-from coded_kmeans.mpc.runtime.messages import INPUT_STEP, BlockedReport, Decision, Report, build_mask, encode_mask
+from coded_kmeans.mpc.runtime.messages import INPUT_STEP, BlockedReport, Decision, Report, build_bitmap, encode_bitmap
 from coded_kmeans.mpc.runtime.step_order import StepOrder
 
 Payload: TypeAlias = bytes | bytearray | memoryview
@@ -233,10 +233,10 @@ class Session:
             if self.position in inbox.messages and len(inbox.messages) < inbox.awaited_count:
                 inbox.blocked_poll_count += 1
                 if inbox.blocked_poll_count >= BLOCKED_POLL_COUNT:
-                    senders = senders or build_mask(inbox.messages)
+                    senders = senders or build_bitmap(inbox.messages)
         if senders != self._blocked_senders:
             self._blocked_senders = senders
-            self.channel.report(BlockedReport(INPUT_STEP, encode_mask(senders)), is_urgent=True)
+            self.channel.report(BlockedReport(INPUT_STEP, encode_bitmap(senders)), is_urgent=True)
 
     def discard_messages(self) -> None:
         """Free all received messages."""

@@ -43,7 +43,7 @@ from msgspec.structs import replace
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.runtime.arbiter import ReceiptTable
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
-from coded_kmeans.mpc.runtime.messages import Decision, Report, build_mask, decode_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import Decision, Report, build_bitmap, decode_bitmap, iterate_bitmap
 from coded_kmeans.mpc.slices.messages import RunSchedule, RunSelection
 from coded_kmeans.mpc.slices.pads import count_anchor_sets
 
@@ -88,13 +88,13 @@ class SliceReport(Report, frozen=True):
     slice_count: int
     step_count: int
     dealers: dict[int, bytes]
-    """For each epoch that is not agreed, the bitmask of the dealers from whom the worker has received every part."""
+    """For each epoch that is not agreed, the bitmap of the dealers from whom the worker has received every part."""
     led_steps: dict[int, int]
     """The completed steps of each run that the worker leads."""
     results: bytes
-    """The bitmask of the run ids whose result the worker holds."""
+    """The bitmap of the run ids whose result the worker holds."""
     silent_followers: bytes = b""
-    """The bitmask of the followers whose replies a blocked run of this leader lacks."""
+    """The bitmap of the followers whose replies a blocked run of this leader lacks."""
     seeded_step_count: int = 0
     explicit_step_count: int = 0
     """The dealings that the worker has received as seeds, because it was among the T latest, and as shares."""
@@ -154,14 +154,14 @@ class SliceAgreement:
         self._copy_count = first_report.copy_count
         self._runs: dict[int, _Run] = {}
         self._free_leaders: list[int] = []
-        """For each agreed epoch, the bitmask of the workers that have not led with it."""
+        """For each agreed epoch, the bitmap of the workers that have not led with it."""
         self._deals: ReceiptTable[int] | None = None
         """Of the open epoch. There is at most one."""
         self._results = ReceiptTable[int](group.quorum)
         self._reported_deals, self._reported_results = Counter[int](), Counter[int]()
         self._step_counts: dict[int, tuple[int, int]] = {}
         self._silent_followers: dict[int, int] = {}
-        self._input_holders = 0
+        self._input_locations = 0
         self._judges_timely_leaders, self._timeout_factor, self._departed = True, 1.0, 0
         self._interval_start, self._interval_leaders = -math.inf, 0
         """Of the current measurement of speeds: its start, and the workers that have been timely since."""
@@ -169,13 +169,13 @@ class SliceAgreement:
         self._has_new_results, self._last_result_time = False, 0.0
 
     def record_report(self, position: int, report: SliceReport) -> None:
-        self._input_holders |= report.has_inputs << position
+        self._input_locations |= report.has_inputs << position
         if self._deals is not None:
-            dealers = decode_mask(report.dealers.get(len(self._free_leaders), b""))
-            self._deals.record_items(position, iterate_mask(dealers & ~self._reported_deals[position]))
+            dealers = decode_bitmap(report.dealers.get(len(self._free_leaders), b""))
+            self._deals.record_items(position, iterate_bitmap(dealers & ~self._reported_deals[position]))
             self._reported_deals[position] |= dealers
-        new_results = decode_mask(report.results) & ~self._reported_results[position]
-        self._results.record_items(position, iterate_mask(new_results))
+        new_results = decode_bitmap(report.results) & ~self._reported_results[position]
+        self._results.record_items(position, iterate_bitmap(new_results))
         self._reported_results[position] |= new_results
         self._has_new_results |= bool(new_results)
         seeded_count, explicit_count = self._step_counts.get(position, (0, 0))
@@ -183,17 +183,17 @@ class SliceAgreement:
         self._load.pool.record_steps(
             position, report.seeded_step_count - seeded_count, report.explicit_step_count - explicit_count
         )
-        self._silent_followers[position] = decode_mask(report.silent_followers)
+        self._silent_followers[position] = decode_bitmap(report.silent_followers)
         for run_id, step in report.led_steps.items():
             self._runs[run_id].reported_step = step
 
     def decide(self, now: float, responsive: int) -> Decision | None:
         cancelled_runs = self._update_runs(now, responsive) + self._cancel_redundant_runs(now)
         best_ids = [self._find_best_run(runs, responsive) for runs in self._slices]
-        holders = [0 if run_id is None else self._results.masks[run_id] for run_id in best_ids]
-        common_holders = functools.reduce(operator.and_, holders, responsive)
-        is_complete = common_holders.bit_count() >= self._group.quorum
-        separated = self._list_separated_slices(now, best_ids, responsive & ~common_holders) if is_complete else []
+        locations = [0 if run_id is None else self._results.bitmaps[run_id] for run_id in best_ids]
+        common_locations = functools.reduce(operator.and_, locations, responsive)
+        is_complete = common_locations.bit_count() >= self._group.quorum
+        separated = self._list_separated_slices(now, best_ids, responsive & ~common_locations) if is_complete else []
         if is_complete and not separated:
             self._load.clear()
             return RunSelection(self._step, tuple(run_id or 0 for run_id in best_ids))
@@ -201,14 +201,14 @@ class SliceAgreement:
         self._publish_runs(now)
         self._measure_speeds(now)
         agreed_epochs = self._agree_on_epoch(responsive)
-        has_quorum = min(responsive.bit_count(), self._input_holders.bit_count()) >= self._group.quorum
+        has_quorum = min(responsive.bit_count(), self._input_locations.bit_count()) >= self._group.quorum
         if None in best_ids:
             waiting = self._list_waiting_slices(now) if has_quorum else []
         else:
             is_late = has_quorum and now > self._last_result_time + self._timeout_factor * RESULT_TIMEOUT_SECONDS
             repeatable = [index for index in separated if self._needs_run(self._slices[index], now, True, math.inf)]
-            waiting = (repeatable or self._list_lost_slices(now, holders, responsive)) if is_late else []
-        arrived = (common_holders if separated else responsive) & self._input_holders
+            waiting = (repeatable or self._list_lost_slices(now, locations, responsive)) if is_late else []
+        arrived = (common_locations if separated else responsive) & self._input_locations
         leaders = arrived & self._load.timely or arrived
         started_runs = self._start_runs(now, waiting, leaders)
         opened_epochs = self._open_epoch(waiting[len(started_runs) :], leaders, responsive & self._load.timely)
@@ -219,7 +219,7 @@ class SliceAgreement:
     def _complete_schedule(self, schedule: RunSchedule) -> RunSchedule | None:
         """Add the newly departed positions. Return None if nothing has changed."""
         departed, self._departed = self._load.departed & ~self._departed, self._load.departed
-        schedule = replace(schedule, departed_positions=tuple(iterate_mask(departed)))
+        schedule = replace(schedule, departed_positions=tuple(iterate_bitmap(departed)))
         return None if schedule == RunSchedule(self._step, {}, {}, {}, ()) else schedule
 
     def _update_runs(self, now: float, responsive: int) -> tuple[int, ...]:
@@ -237,7 +237,7 @@ class SliceAgreement:
                         self._run_durations.append(now - run.history[0][0])
             if len(runs) > 1 and (best_id := self._find_best_run(runs, responsive)) is not None:
                 best = self._runs[best_id]
-                has_quorum = self._results.count_holders(best_id, responsive) >= self._group.quorum
+                has_quorum = self._results.count_locations(best_id, responsive) >= self._group.quorum
                 for run in runs:  # A run that started after the best had finished replaces lost results.
                     if has_quorum and run.is_active and run.history[0][0] < best.history[-1][0]:
                         run.is_active = False
@@ -271,7 +271,7 @@ class SliceAgreement:
         if len(runs) == 1:
             return runs[0].run_id if runs[0].is_finished else None
         run_ids = [run.run_id for run in runs if run.is_finished]
-        return max(run_ids, key=lambda run_id: self._results.count_holders(run_id, responsive), default=None)
+        return max(run_ids, key=lambda run_id: self._results.count_locations(run_id, responsive), default=None)
 
     def _measure_step_seconds(self) -> None:
         """Take the longest latest step without the S slowest leaders, or the mean step of a median finished run."""
@@ -329,7 +329,7 @@ class SliceAgreement:
         if self._deals is None or len(dealers := self._deals.select_common(range(group.size), responsive, int)) < count:
             return {}
         self._deals = None
-        self._free_leaders.append(build_mask(range(group.size)))
+        self._free_leaders.append(build_bitmap(range(group.size)))
         return {len(self._free_leaders) - 1: tuple(sorted(dealers[:count]))}
 
     def _list_epochs(self, slice_index: int) -> range:
@@ -413,18 +413,18 @@ class SliceAgreement:
             and self._needs_run(runs, now, is_idle, median_seconds)
         ]
 
-    def _list_lost_slices(self, now: float, holders: list[int], responsive: int) -> list[int]:
+    def _list_lost_slices(self, now: float, locations: list[int], responsive: int) -> list[int]:
         """Return the slices of which the quorum with the most results lacks one."""
-        ranking = sorted(iterate_mask(responsive), key=lambda each: -self._reported_results[each].bit_count())
-        quorum = build_mask(ranking[: self._group.quorum])
+        ranking = sorted(iterate_bitmap(responsive), key=lambda each: -self._reported_results[each].bit_count())
+        quorum = build_bitmap(ranking[: self._group.quorum])
         return [
             index
             for index, runs in enumerate(self._slices)
-            if quorum & ~holders[index] and self._needs_run(runs, now, True, math.inf)
+            if quorum & ~locations[index] and self._needs_run(runs, now, True, math.inf)
         ]
 
     def _list_separated_slices(self, now: float, run_ids: Sequence[int | None], excluded: int) -> list[int]:
-        """Return one slice of each two whose timely leaders, both in the bitmask `excluded`, lack each other's result.
+        """Return one slice of each two whose timely leaders, both in the bitmap `excluded`, lack each other's result.
 
         Their link has probably failed. A selection would lose both its ends, and leave no margin for another link.
         """
@@ -432,12 +432,12 @@ class SliceAgreement:
             return []
         runs = {index: self._runs[run_id] for index, run_id in enumerate(run_ids) if run_id is not None}
         runs = {index: run for index, run in runs.items() if (excluded & self._load.timely) >> run.leader & 1}
-        masks = self._results.masks
+        bitmaps = self._results.bitmaps
         return [
             index
             for index, run in runs.items()
             if any(
-                not (masks[run.run_id] >> other.leader | masks[other.run_id] >> run.leader) & 1
+                not (bitmaps[run.run_id] >> other.leader | bitmaps[other.run_id] >> run.leader) & 1
                 for other in runs.values()
                 if other.leader < run.leader
             )
@@ -457,8 +457,8 @@ class SliceAgreement:
         return (weight + site_excess + 2) / speed**2 if weight or speed < SLOW_SPEED else site_excess
 
     def _choose_leader(self, candidates: int, weights: dict[int, float]) -> int | None:
-        """Return the best of the bitmask `candidates`, or None if it has no capacity."""
-        load, positions = self._load, list(iterate_mask(candidates))
+        """Return the best of the bitmap `candidates`, or None if it has no capacity."""
+        load, positions = self._load, list(iterate_bitmap(candidates))
         if not positions:
             return None
         site_loads = load.pool.compute_site_loads(load.lane)
@@ -485,7 +485,7 @@ class SliceAgreement:
         for index in () if load.awaited_leaders else waiting:
             free_leaders = {epoch: self._free_leaders[epoch] for epoch in self._list_epochs(index)}
             candidates = leaders & functools.reduce(operator.or_, free_leaders.values(), 0)
-            candidates &= ~build_mask(run.leader for run in self._slices[index] if run.is_active)
+            candidates &= ~build_bitmap(run.leader for run in self._slices[index] if run.is_active)
             candidates = candidates & ~slow_leaders or candidates
             if (leader := self._choose_leader(candidates & ~reserved, weights)) is None:
                 load.awaited_leaders = candidates

@@ -58,7 +58,7 @@ class Epoch:
         return [pads, *mapped_pads], checksums
 
     async def deal_pads(self, on_deal: Callable[[int], None]) -> None:
-        """Deal this worker's pads. `on_deal` gets the bitmask of the dealers from whom every part has arrived."""
+        """Deal this worker's pads. `on_deal` gets the bitmap of the dealers from whom every part has arrived."""
         session, hops = self._session, iter(self._deal_hops)
         watch_deals(session, self._step, self._deal_hops, on_deal)
         for slot_map in self._parts:

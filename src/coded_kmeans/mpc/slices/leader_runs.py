@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
-from coded_kmeans.mpc.runtime.messages import Decision, build_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import Decision, build_bitmap, iterate_bitmap
 from coded_kmeans.mpc.slices.agreement import SliceAgreement, SliceReport, _Run
 from coded_kmeans.mpc.slices.messages import RunSchedule, RunSelection
 
@@ -51,11 +51,11 @@ class OwnSliceAgreement(SingleEpochAgreement):
     def decide(self, now: float, responsive: int) -> Decision | None:
         load = self._load
         self._update_runs(now, responsive)
-        finished = build_mask(run.leader for run in self._runs.values() if run.is_finished)
-        awaited = load.live & build_mask(range(self._group.size)) & ~finished
+        finished = build_bitmap(run.leader for run in self._runs.values() if run.is_finished)
+        awaited = load.live & build_bitmap(range(self._group.size)) & ~finished
         if finished.bit_count() >= self._group.quorum and (not awaited or load.stall_fraction > MAXIMUM_STALL_FRACTION):
             load.clear()
-            return RunSelection(self._step, tuple(iterate_mask(finished)))
+            return RunSelection(self._step, tuple(iterate_bitmap(finished)))
         self._measure_step_seconds()
         self._publish_runs(now)
         agreed_epochs = self._agree_on_epoch(responsive)
@@ -67,7 +67,7 @@ class OwnSliceAgreement(SingleEpochAgreement):
         load, started = self._load, {}
         weights, unstarted = load.pool.add_run_weights(load.lane), workers & self._free_leaders[0]
         load.awaited_leaders = 0
-        for leader in iterate_mask(unstarted & self._input_holders):
+        for leader in iterate_bitmap(unstarted & self._input_locations):
             if self._has_capacity(weights[leader]):
                 self._free_leaders[0] ^= 1 << leader
                 self._runs[leader] = _Run(leader, leader, [(now, 0)])

@@ -17,7 +17,7 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import DIGEST_BYTES, Array
 from coded_kmeans.mpc.runtime.codeword import Codeword, append_checksum, remove_checksum
 from coded_kmeans.mpc.runtime.execution import Execution, compute_checksum
-from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, encode_bitmap
 from coded_kmeans.mpc.runtime.program import Operation, Shape, Sharing
 from coded_kmeans.mpc.runtime.session import Payload, Session, Step
 from coded_kmeans.mpc.runtime.step_order import StepOrder
@@ -189,8 +189,8 @@ class _Runner:
             len(self._program.exchanges),
             dict(self._received_deals),
             dict(self._led_steps),
-            encode_mask(self._results),
-            encode_mask(self._silent_followers),
+            encode_bitmap(self._results),
+            encode_bitmap(self._silent_followers),
             self._frame_counts[SEEDS] + self._frame_counts[SEEDS | REQUEST],
             self._frame_counts[SHARES] + self._frame_counts[SHARES | REQUEST],
             has_inputs=self._shares is not None,
@@ -205,7 +205,7 @@ class _Runner:
             for run_id, (leader, _) in self._leaders.items():
                 for frames in leader.activate_followers():
                     self._send_frames(run_id, frames)
-            silent_followers = build_mask(
+            silent_followers = build_bitmap(
                 position
                 for run_id, (leader, _) in self._leaders.items()
                 if steps.get(run_id) == leader.step < len(self._program.exchanges)
@@ -278,7 +278,7 @@ class _Runner:
 
         def report_deals(dealers: int) -> None:
             if not epoch.dealers.done():
-                self._received_deals[index] = encode_mask(dealers)
+                self._received_deals[index] = encode_bitmap(dealers)
                 self._report(is_urgent=dealers.bit_count() in (self._session.group.quorum, self._size))
 
         await epoch.deal_pads(report_deals)

@@ -16,7 +16,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import COORDINATOR_PREFIX, LEASE_PREFIX, CoordinatorRecord
 from coded_kmeans.coordinator.state.results import list_quorum_tokens
 from coded_kmeans.coordinator.state.view import Lease
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 
 LEASE_SECONDS = 5
 RENEWAL_SECONDS = 1.0
@@ -133,7 +133,7 @@ class LeaseKeeper:
         context, links = self._context, self._context.registry.links
         workers = context.registry.get_responsive_workers(list(links))
         counts = context.count_members(
-            build_mask(each for each in workers if links[each].heartbeat.highest_rank > (0, 0))
+            build_bitmap(each for each in workers if links[each].heartbeat.highest_rank > (0, 0))
         )
         return max(counts) > context.cluster.fault_threshold
 

@@ -33,7 +33,7 @@ from coded_kmeans.api.control import (
 from coded_kmeans.api.objects import is_mask_name, is_staged_name
 from coded_kmeans.api.record_versions import RecordVersion, get_record_scope
 from coded_kmeans.coordinator.waiting import ChangeSignal
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 from coded_kmeans.net.interface import Buffer, Connection
 
 RESPONSIVE_SECONDS = 3.0
@@ -114,7 +114,7 @@ class WorkerLink:
 
 
 class Liveness(NamedTuple):
-    """Bitmasks of positions in a tuple of workers."""
+    """Bitmaps of positions in a tuple of workers."""
 
     responsive: int
     timely: int
@@ -130,10 +130,10 @@ class WorkerRegistry:
         self.started_at = self._loop.time()
         self.links: dict[int, WorkerLink] = {}
         """The workers whose inventory is complete."""
-        self.location_masks: dict[str, int] = {}
-        """For each object, the mask of the indexes of the connected workers that hold it."""
+        self.location_bitmaps: dict[str, int] = {}
+        """For each object, the bitmap of the indexes of the connected workers that hold it."""
         self.job_objects: dict[str, dict[str, None]] = {}
-        """The keys of `location_masks` by job id."""
+        """The keys of `location_bitmaps` by job id."""
         self.staged_names: dict[str, None] = {}
         """Those of the staged objects."""
         self.mask_names: dict[str, float] = {}
@@ -141,7 +141,7 @@ class WorkerRegistry:
         self._object_change_counts: Counter[str] = Counter()
         self.link_change_count = 0
         self.record_bitmaps: dict[str, dict[RecordVersion, int]] = {}
-        """As `location_masks`, for each version of a record, by its scope."""
+        """As `location_bitmaps`, for each version of a record, by its scope."""
         self.record_change_counts: Counter[str] = Counter()
         """By scope, the number of changes to `record_bitmaps`."""
         self.clock_offsets: dict[int, float] = {}
@@ -194,9 +194,9 @@ class WorkerRegistry:
         # A closed connection stays in `links` until the event loop runs its callback.
         return [link.index for link in links if link.last_seen > oldest and not link.connection.is_closed]
 
-    def get_responsive_mask(self, workers: Sequence[int]) -> int:
-        """Return a mask of worker indexes."""
-        return build_mask(self.get_responsive_workers(workers))
+    def get_responsive_bitmap(self, workers: Sequence[int]) -> int:
+        """Return a bitmap of worker indexes."""
+        return build_bitmap(self.get_responsive_workers(workers))
 
     def get_liveness(self, workers: tuple[int, ...]) -> Liveness:
         """The attempts of a group share the result, so that their ticks do not each visit every member."""
@@ -245,7 +245,7 @@ class WorkerRegistry:
                 link.objects.update(added)
                 link.objects.difference_update(message.removed)
                 if self.links.get(link.index) is link:
-                    self._update_location_masks(link.index, added, message.removed, link.last_seen)
+                    self._update_location_bitmaps(link.index, added, message.removed, link.last_seen)
                     self._object_change_counts.update(name.partition("/")[0] for name in (*added, *message.removed))
                 self._remove_digests(link, message.removed)
             case RecordDigests():
@@ -260,22 +260,22 @@ class WorkerRegistry:
                 if handler := self.attempt_handlers.get(message.attempt_id):
                     handler(link, message)
 
-    def _update_location_masks(
+    def _update_location_bitmaps(
         self, worker_index: int, added: Sequence[str], removed: Sequence[str], added_at: float = -math.inf
     ) -> None:
         bit = 1 << worker_index
         for name in added:
-            if not (mask := self.location_masks.get(name, 0)):
+            if not (bitmap := self.location_bitmaps.get(name, 0)):
                 self.job_objects.setdefault(name.partition("/")[0], {})[name] = None
                 if is_staged_name(name):
                     self.staged_names[name] = None
                 elif is_mask_name(name):
                     self.mask_names[name] = added_at
-            self.location_masks[name] = mask | bit
+            self.location_bitmaps[name] = bitmap | bit
         for name in removed:
-            if mask := self.location_masks.get(name, 0) & ~bit:
-                self.location_masks[name] = mask
-            elif self.location_masks.pop(name, None):
+            if bitmap := self.location_bitmaps.get(name, 0) & ~bit:
+                self.location_bitmaps[name] = bitmap
+            elif self.location_bitmaps.pop(name, None):
                 self.staged_names.pop(name, None)
                 self.mask_names.pop(name, None)
                 del self.job_objects[job_id := name.partition("/")[0]][name]
@@ -294,10 +294,10 @@ class WorkerRegistry:
             return
         for name in names:
             scope, version = get_record_scope(name), RecordVersion(name, link.record_digests[name])
-            masks = self.record_bitmaps.setdefault(scope, {})
-            if mask := masks.pop(version, 0) & ~(1 << link.index) | is_added << link.index:
-                masks[version] = mask
-            elif not masks:
+            bitmaps = self.record_bitmaps.setdefault(scope, {})
+            if bitmap := bitmaps.pop(version, 0) & ~(1 << link.index) | is_added << link.index:
+                bitmaps[version] = bitmap
+            elif not bitmaps:
                 del self.record_bitmaps[scope]
             self.record_change_counts[scope] += 1
         self.changed.notify()
@@ -309,7 +309,7 @@ class WorkerRegistry:
         self.links[link.index] = link
         self._liveness.clear()
         self.link_change_count += 1
-        self._update_location_masks(link.index, sorted(link.objects), ())
+        self._update_location_bitmaps(link.index, sorted(link.objects), ())
         self._update_record_bitmaps(link, link.record_digests, is_added=True)
         self.link_added.notify()
 
@@ -319,7 +319,7 @@ class WorkerRegistry:
             del self.links[link.index]
             self._liveness.clear()
             self.link_change_count += 1
-            self._update_location_masks(link.index, (), list(link.objects))
+            self._update_location_bitmaps(link.index, (), list(link.objects))
 
     def close(self) -> None:
         for link in list(self.links.values()):

@@ -7,7 +7,7 @@ from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject
 from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.lloyd.commitment import get_staged_format
 from coded_kmeans.lloyd.layout import ShareLayout
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap
 
 
 def describe_staged_objects(layout: ShareLayout, group_index: int, task: ValidateTask) -> dict[str, LiveObject]:
@@ -32,8 +32,8 @@ def list_upload_objects(progress: JobProgress, staging: Staging) -> dict[str, Li
 
 def list_unrepairable_objects(context: Context, progress: JobProgress, staging: Staging) -> dict[str, LiveObject]:
     """Return the staged or validated segments that too few usable workers hold, although their group has a quorum."""
-    group, locations = progress.layout.group, context.registry.location_masks
-    usable = [build_mask(context.list_usable_workers(index)) for index in range(context.cluster.group_count)]
+    group, locations = progress.layout.group, context.registry.location_bitmaps
+    usable = [build_bitmap(context.list_usable_workers(index)) for index in range(context.cluster.group_count)]
     return {
         name: each
         for name, each in list_upload_objects(progress, staging).items()
@@ -67,5 +67,5 @@ def list_awaited_workers(context: Context, progress: JobProgress, staging: Stagi
         worker_index
         for index in group_indexes
         for worker_index in context.get_members(index)
-        if worker_index not in context.list_usable_workers(index) or context.get_unreadable_mask() >> worker_index & 1
+        if worker_index not in context.list_usable_workers(index) or context.get_unreadable_bitmap() >> worker_index & 1
     )

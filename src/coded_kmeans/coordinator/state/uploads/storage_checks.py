@@ -13,7 +13,7 @@ from coded_kmeans.coordinator.state.job_records import JobRecords
 from coded_kmeans.coordinator.state.participants import select_participants
 from coded_kmeans.coordinator.state.uploads.staging import Staging, parse_staging_id
 from coded_kmeans.errors import RefusedError
-from coded_kmeans.mpc.runtime.messages import build_mask, decode_mask
+from coded_kmeans.mpc.runtime.messages import build_bitmap, decode_bitmap
 from coded_kmeans.planning.sizing import count_batches, count_result_bytes
 
 INVENTORY_WAIT_SECONDS = 5.0
@@ -81,9 +81,9 @@ def _count_unsent_bytes(context: Context, group_index: int, omitted_holder: str)
         for staging in each.active_stagings
         if each.job.accepts_uploads and staging.state == "storing" and staging.holder != omitted_holder
     }
-    members = build_mask(context.get_members(group_index))
+    members = build_bitmap(context.get_members(group_index))
     for name in context.registry.staged_names if sizes else ():
-        if (staging_id := parse_staging_id(name)) in sizes and context.registry.location_masks[name] & members:
+        if (staging_id := parse_staging_id(name)) in sizes and context.registry.location_bitmaps[name] & members:
             sizes[staging_id] -= parse_staged_byte_count(name)
     return sum(max(each, 0) for each in sizes.values())
 
@@ -117,7 +117,7 @@ def check_free_disk(
 
 
 def has_receipt_quorum(cluster: ClusterConfig, encoding: Encoding) -> bool:
-    return (decode_mask(encoding.receipts) & (1 << cluster.group_size) - 1).bit_count() >= cluster.group.quorum
+    return (decode_bitmap(encoding.receipts) & (1 << cluster.group_size) - 1).bit_count() >= cluster.group.quorum
 
 
 def _is_stored(context: Context, group_index: int, name: str, encoding: Encoding, minimum_count: int) -> bool:
@@ -125,7 +125,7 @@ def _is_stored(context: Context, group_index: int, name: str, encoding: Encoding
 
     Receipts are the client's claim, so inventories must confirm the copies from which repair restores the rest.
     """
-    links, receipts, group = context.registry.links, decode_mask(encoding.receipts), context.cluster.group
+    links, receipts, group = context.registry.links, decode_bitmap(encoding.receipts), context.cluster.group
     members = context.get_members(group_index)
     confirmed_count = sum(name in links[index].objects for index in members if index in links)
     claimed_count = sum(receipts >> position & 1 for position, index in enumerate(members) if index not in links)
