@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 from hypothesis.extra import numpy as array_strategies
 
@@ -30,6 +30,7 @@ PRIME_EDGE_VALUES = [
     2**60,
     PRIME - 2,
     PRIME - 1,
+    *((low + (high << 31)) % PRIME for low in (-(2**30), 2**30 - 1) for high in (-(2**29), 2**29 - 1)),
 ]
 
 
@@ -146,7 +147,9 @@ class TestMatmul:
         matrix, rows = generate_elements(field, output_count, input_count), generate_elements(field, input_count, width)
         assert_identical(field.matmul(matrix, rows), compute_matmul(field, matrix, rows))
 
-    @pytest.mark.parametrize("shape", [(150, 135, 41), (241, 193, 9), (500, 3, 401), (7, 3001, 35), (5, 3, 20_001)])
+    @pytest.mark.parametrize(
+        "shape", [(150, 135, 41), (241, 193, 9), (500, 3, 401), (7, 3001, 35), (2, 389, 75), (5, 3, 20_001)]
+    )
     def test_shapes_that_span_blocks(self, field, shape):
         matrix, rows = generate_elements(field, *shape[:2]), generate_elements(field, *shape[1:])
         assert_identical(field.matmul(matrix, rows), compute_matmul(field, matrix, rows))
@@ -228,6 +231,7 @@ def test_prime_field_ignores_bit_transposed():
 
 @property_settings
 @given(st.integers(0, 9), st.integers(0, 7), st.integers(0, 1200))
+@example(5, 83, 541)
 def test_multiply_transposed(left_count, right_count, width):
     left = copy_unaligned(generate_elements(PRIME_FIELD, left_count, width + 1))[:, 1:]
     right = generate_elements(PRIME_FIELD, width, right_count)

@@ -61,6 +61,7 @@ def embed_in_buffer(data, offset):
     offset=st.integers(0, 63),
 )
 @example(row_count=2, set_count=2, set_size=127, skipped_sets=bytes([1, 0]), offset=1)
+@example(row_count=5, set_count=2, set_size=255, skipped_sets=bytes([1, 0, 1]), offset=1)
 @example(row_count=2, set_count=171, set_size=1, skipped_sets=bytes([170, 128]), offset=1)
 @example(row_count=3, set_count=9, set_size=15, skipped_sets=bytes(range(17)), offset=8)
 @example(row_count=150, set_count=9, set_size=15, skipped_sets=bytes([4]), offset=0)

@@ -3,6 +3,7 @@
 #include <immintrin.h>
 
 #define VECTOR_SIZE 32
+#define SPLIT_VECTORS 2
 #define TARGET __attribute__((target("avx2")))
 #include "emulated.h"
 #include "matmul.h"
@@ -34,9 +35,24 @@ __attribute__((constructor)) static void compute_nibble_products(void) {
         }
 }
 
-INLINE vector scale_binary(vector value, uint8_t coefficient) {
-    return look_up_nibbles(nibble_products[coefficient][0], value & LOW_NIBBLES) ^
-           look_up_nibbles(nibble_products[coefficient][1], value >> 4 & LOW_NIBBLES);
+INLINE struct split_vector split_binary(vector value) {
+    return (struct split_vector){{value & LOW_NIBBLES, value >> 4 & LOW_NIBBLES}};
+}
+
+INLINE vector scale_split(struct split_vector value, uint8_t coefficient) {
+    return look_up_nibbles(nibble_products[coefficient][0], value.parts[0]) ^
+           look_up_nibbles(nibble_products[coefficient][1], value.parts[1]);
+}
+
+/* Both nibbles of `right` share four multiples of `left`. `_mm256_sign_epi8` zeroes a byte whose selector is 0. */
+INLINE vector multiply_binary(vector left, vector right) {
+    vector products[2] = {0};
+    UNROLL for (int bit = 0; bit < 4; bit++, left = double_binary(left))
+        UNROLL for (int half = 0; half < 2; half++) {
+            vector selector = right >> 4 * half & UINT64_C(0x0101010101010101) << bit;
+            products[half] ^= (vector)_mm256_sign_epi8((__m256i)left, (__m256i)selector);
+        }
+    return products[0] ^ scale_binary(products[1], 1 << 4);
 }
 
 enum { BINARY_TILE_ROWS = 3, BINARY_TILE_VECTORS = 3 };
@@ -47,8 +63,7 @@ INLINE void prepare_binary(void *restrict prepared, const uint8_t *restrict coef
 }
 
 INLINE void pack_binary(vector *packed, size_t stride, vector value) {
-    packed[0] = value & LOW_NIBBLES;
-    packed[stride] = (value >> 4) & LOW_NIBBLES;
+    UNROLL for (size_t half = 0; half < SPLIT_VECTORS; half++) packed[half * stride] = split_binary(value).parts[half];
 }
 
 INLINE void multiply_binary_tile(tile result, const void *prepared, const vector *panel, size_t depth, size_t vectors) {
@@ -86,74 +101,175 @@ KERNEL void apply_linear_map(uint8_t *output, const uint8_t *table, const uint8_
     }
 }
 
-/* F_p: with x split into three 21-bit limbs, c * x = sum of (c * 2**(21 * i) mod p) * x_i. Each shifted coefficient is
- * split at bit 31, so all six products are below 2**52 and a word holds the sum of 4,096 of them. */
-enum { LIMB_COUNT = 3, LIMB_BITS = 21, SPLIT_BIT = 31, PRIME_TILE_ROWS = 2, PRIME_TILE_VECTORS = 2 };
-_Static_assert(LIMB_COUNT * BLOCK_INPUTS <= 4096, "BLOCK_INPUTS overflows the F_p accumulators");
+/* F_p in three multiplications per product (Karatsuba). With x = low + 2**31 * high and 2**62 = 2 modulo p,
+ *   x * y = low_x * low_y + 2 * high_x * high_y + 2**31 * (low_x * high_y + high_x * low_y).
+ * The limbs are signed, with |low| <= 2**30 and |high| <= 2**29. So each of the three terms is at most 2**60, and a
+ * signed word holds the sum of CHUNK_TERM_COUNT of them. The last term is the product of the limbs' sums less the other
+ * two products, which is exact although that product's sum wraps around.
+ */
+enum { LOW_LIMB, HIGH_LIMB, LIMB_SUM, LIMB_COUNT };
+enum { LOW_LIMB_BITS = 31, CHUNK_TERM_COUNT = 7, ESTIMATE_SHIFT = 40, PRIME_TILE_ROWS = 2, PRIME_TILE_VECTORS = 2 };
+enum { MAX_TERM_COUNT = 255 * CHUNK_TERM_COUNT, PACKED_PRIME_VECTORS = 2 };
+_Static_assert((int)BLOCK_INPUTS <= MAX_TERM_COUNT, "BLOCK_INPUTS overflows the F_p estimates");
 
-#define GET_LIMB(value, limb) (((value) >> (LIMB_BITS * (limb))) & ((1 << LIMB_BITS) - 1))
+#define LOW_LIMB_OFFSET (UINT64_C(1) << (LOW_LIMB_BITS - 1))
+#define HIGH_LIMB_OFFSET (UINT64_C(1) << (PRIME_BITS - LOW_LIMB_BITS - 1))
+/* The limbs are those of the value plus the offsets modulo p, less the offsets. Only their low 32 bits are used. */
+#define ADD_LIMB_OFFSETS(value) SHIFT_PRIME((value) + (LOW_LIMB_OFFSET + (HIGH_LIMB_OFFSET << LOW_LIMB_BITS)), 0)
+#define GET_LOW_LIMB(biased) (((biased) & ((UINT64_C(1) << LOW_LIMB_BITS) - 1)) - LOW_LIMB_OFFSET)
+#define GET_HIGH_LIMB(biased) (((biased) >> LOW_LIMB_BITS) - HIGH_LIMB_OFFSET)
 
-INLINE vector broadcast_half(uint32_t half) {
-    typedef uint32_t half_vector __attribute__((vector_size(VECTOR_SIZE)));
-    return (vector)((half_vector){0} + half);
+/* A sum of signed words. `residue` is the sum modulo 2**64. The high half of each word of `estimate` is the sum of
+ * their quotients by 2**ESTIMATE_SHIFT. */
+struct lazy_sum {
+    vector residue;
+    __m256i estimate;
+};
+
+INLINE void add_chunk(volatile struct lazy_sum *sum, vector chunk) {
+    sum->residue += chunk;
+    sum->estimate = _mm256_add_epi32(sum->estimate, _mm256_srai_epi32((__m256i)chunk, ESTIMATE_SHIFT - 32));
 }
 
-INLINE void prepare_prime(void *restrict prepared, const uint8_t *restrict coefficients, size_t count) {
-    uint32_t(*parts)[LIMB_COUNT][2] = prepared;
-    for (size_t index = 0; index < count; index++)
-        UNROLL for (int limb = 0; limb < LIMB_COUNT; limb++) {
-            uint64_t shifted = SHIFT_PRIME(load_word(coefficients + 8 * index), LIMB_BITS * limb);
-            parts[index][limb][0] = shifted & ((UINT64_C(1) << SPLIT_BIT) - 1);
-            parts[index][limb][1] = shifted >> SPLIT_BIT;
+/* Returns a value below 2**61 + 2**49 that is congruent to the sum plus SUM_OFFSET. That is 2**71 modulo p, and makes
+ * the estimate positive. */
+#define SUM_OFFSET (UINT64_C(1) << (31 + ESTIMATE_SHIFT - PRIME_BITS))
+INLINE vector resolve_sum(const volatile struct lazy_sum *sum) {
+    vector estimate = ((vector)sum->estimate >> 32) ^ UINT64_C(1) << 31;
+    return SHIFT_PRIME(estimate, ESTIMATE_SHIFT) + (sum->residue - (estimate << ESTIMATE_SHIFT));
+}
+
+/* The low and the high limb share a word. A load selects either without an arithmetic instruction. */
+INLINE void pack_prime(vector *packed, size_t stride, vector value) {
+    vector biased = ADD_LIMB_OFFSETS(value), low = GET_LOW_LIMB(biased), high = GET_HIGH_LIMB(biased);
+    packed[0] = (vector)_mm256_blend_epi32((__m256i)low, (__m256i)(high << 32), 0xAA);
+    packed[stride] = low + high;
+}
+
+INLINE vector load_packed_limb(const vector *packed, size_t stride, int limb) {
+    if (limb == HIGH_LIMB) return (vector)_mm256_movehdup_ps(*(const __m256 *)packed);
+    return packed[limb == LIMB_SUM ? stride : 0];
+}
+
+/* Returns one limb of the operand with `index` in one term. Each row or column of a tile is one operand. */
+typedef vector limb_loader(const void *operands, size_t stride, size_t term, size_t index, int limb);
+
+typedef vector prime_sums[PRIME_TILE_ROWS][PRIME_TILE_VECTORS][LIMB_COUNT];
+
+struct prime_operands {
+    const void *rows, *columns;
+    limb_loader *load_row, *load_column;
+    size_t depth, column_count;
+};
+
+/* A compiler barrier. The tile needs all 16 registers, so reordered additions or merged loads would cause spills. */
+#define KEEP_ORDER(value) __asm__ volatile("" : "+x"(value) : : "memory")
+
+INLINE void add_products(prime_sums sums, struct prime_operands operands, size_t term, bool is_first) {
+    UNROLL for (int limb = 0; limb < LIMB_COUNT; limb++) {
+        vector right[PRIME_TILE_VECTORS];
+        UNROLL for (size_t column = 0; column < operands.column_count; column++) {
+            right[column] = operands.load_column(operands.columns, operands.column_count, term, column, limb);
+            KEEP_ORDER(right[column]);
+        }
+        UNROLL for (size_t row = 0; row < PRIME_TILE_ROWS; row++) {
+            vector left = operands.load_row(operands.rows, operands.depth, term, row, limb);
+            UNROLL for (size_t column = 0; column < operands.column_count; column++) {
+                vector product = (vector)_mm256_mul_epi32((__m256i)left, (__m256i)right[column]);
+                if (!is_first) product += sums[row][column][limb];
+                KEEP_ORDER(product);
+                sums[row][column][limb] = product;
+            }
+        }
+    }
+}
+
+/* Requires 0 < operands.depth <= MAX_TERM_COUNT. The results are canonical. */
+INLINE void multiply_limbs(tile result, struct prime_operands operands) {
+    /* `volatile` keeps them in memory, because `sums` needs the registers. */
+    volatile struct lazy_sum totals[PRIME_TILE_ROWS][PRIME_TILE_VECTORS][LIMB_COUNT];
+    UNROLL for (size_t row = 0; row < PRIME_TILE_ROWS; row++)
+        UNROLL for (size_t column = 0; column < operands.column_count; column++)
+            UNROLL for (int limb = 0; limb < LIMB_COUNT; limb++)
+                totals[row][column][limb].residue = (vector){0}, totals[row][column][limb].estimate = (__m256i){0};
+    for (size_t first = 0; first < operands.depth; first += CHUNK_TERM_COUNT) {
+        prime_sums sums;
+        add_products(sums, operands, first, true);
+        if (first + CHUNK_TERM_COUNT <= operands.depth)
+            UNROLL for (size_t term = 1; term < CHUNK_TERM_COUNT; term++)
+                add_products(sums, operands, first + term, false);
+        else
+            for (size_t term = first + 1; term < operands.depth; term++) add_products(sums, operands, term, false);
+        UNROLL for (size_t row = 0; row < PRIME_TILE_ROWS; row++)
+            UNROLL for (size_t column = 0; column < operands.column_count; column++) {
+                vector *chunks = sums[row][column];
+                chunks[LIMB_SUM] -= chunks[LOW_LIMB] + chunks[HIGH_LIMB];
+                UNROLL for (int limb = 0; limb < LIMB_COUNT; limb++)
+                    add_chunk(&totals[row][column][limb], chunks[limb]);
+            }
+    }
+    UNROLL for (size_t row = 0; row < PRIME_TILE_ROWS; row++)
+        UNROLL for (size_t column = 0; column < operands.column_count; column++) {
+            const volatile struct lazy_sum *sums = totals[row][column];
+            vector sum = resolve_sum(&sums[LOW_LIMB]) + 2 * resolve_sum(&sums[HIGH_LIMB]);
+            vector middle = resolve_sum(&sums[LIMB_SUM]);
+            sum += SHIFT_PRIME(middle, LOW_LIMB_BITS);
+            result[row][column] = reduce_prime(sum + (PRIME - SUM_OFFSET * (3 + (UINT64_C(1) << LOW_LIMB_BITS))));
         }
 }
 
-INLINE void pack_prime(vector *packed, size_t stride, vector value) {
-    UNROLL for (int limb = 0; limb < LIMB_COUNT; limb++) packed[limb * stride] = GET_LIMB(value, limb);
+INLINE void prepare_prime(void *restrict prepared, const uint8_t *restrict coefficients, size_t count) {
+    uint32_t(*limbs)[LIMB_COUNT] = prepared;
+    for (size_t index = 0; index < count; index++) {
+        uint64_t biased = ADD_LIMB_OFFSETS(load_word(coefficients + 8 * index));
+        limbs[index][LOW_LIMB] = GET_LOW_LIMB(biased);
+        limbs[index][HIGH_LIMB] = GET_HIGH_LIMB(biased);
+        limbs[index][LIMB_SUM] = GET_LOW_LIMB(biased) + GET_HIGH_LIMB(biased);
+    }
+}
+
+INLINE vector load_prepared_limb(const void *prepared, size_t depth, size_t term, size_t row, int limb) {
+    return (vector)_mm256_set1_epi32(((const int32_t *)prepared)[(row * depth + term) * LIMB_COUNT + limb]);
+}
+
+INLINE vector load_panel_limb(const void *panel, size_t vectors, size_t term, size_t column, int limb) {
+    return load_packed_limb((const vector *)panel + term * PACKED_PRIME_VECTORS * vectors + column, vectors, limb);
 }
 
 INLINE void multiply_prime_tile(tile result, const void *prepared, const vector *panel, size_t depth, size_t vectors) {
-    const uint32_t(*parts)[LIMB_COUNT * depth][2] = prepared;
-    vector sums[PRIME_TILE_ROWS][PRIME_TILE_VECTORS][2] = {0};
-    for (size_t term = 0; term < LIMB_COUNT * depth; term++, panel += vectors)
-        UNROLL for (size_t row = 0; row < PRIME_TILE_ROWS; row++)
-            UNROLL for (size_t part = 0; part < 2; part++)
-                UNROLL for (size_t column = 0; column < vectors; column++)
-                    sums[row][column][part] +=
-                        multiply_low_halves(broadcast_half(parts[row][term][part]), panel[column]);
-    UNROLL for (size_t row = 0; row < PRIME_TILE_ROWS; row++)
-        UNROLL for (size_t column = 0; column < vectors; column++)
-            result[row][column] =
-                reduce_prime(SHIFT_PRIME(sums[row][column][0], 0) + SHIFT_PRIME(sums[row][column][1], SPLIT_BIT));
+    struct prime_operands operands = {prepared, panel, load_prepared_limb, load_panel_limb, depth, vectors};
+    multiply_limbs(result, operands);
 }
 
 KERNEL bool matmul_prime(const struct matmul_task *task) {
     return multiply_blocks(task, (struct tiling){
         .element_size = 8, .rows = PRIME_TILE_ROWS, .vectors = PRIME_TILE_VECTORS, .depth_multiple = 1,
-        .prepared_size = 8 * LIMB_COUNT, .packed_vectors = LIMB_COUNT,
+        .prepared_size = 4 * LIMB_COUNT, .packed_vectors = PACKED_PRIME_VECTORS,
         .prepare = prepare_prime, .pack = pack_prime, .multiply = multiply_prime_tile, .add = add_prime});
 }
 
-enum { INNER_LEFT_ROWS = 4, INNER_RIGHT_ROWS = 1 };
+enum { INNER_LEFT_ROWS = PRIME_TILE_ROWS, INNER_RIGHT_ROWS = PRIME_TILE_VECTORS };
+enum { INNER_PACKED_VECTORS = PACKED_PRIME_VECTORS };
 
-/* One pass per limb of `right`, multiplied by both 32-bit halves of `left`: products are below 2**53. */
+INLINE const uint8_t *pack_inner_row(vector *packed, const uint8_t *row, size_t size) {
+    size_t offset = 0;
+    for (; offset + VECTOR_SIZE <= size; offset += VECTOR_SIZE)
+        pack_prime(packed + offset / VECTOR_SIZE * PACKED_PRIME_VECTORS, 1, load_vector(row + offset, VECTOR_SIZE));
+    if (offset < size)
+        pack_prime(packed + offset / VECTOR_SIZE * PACKED_PRIME_VECTORS, 1, load_partial(row + offset, size - offset));
+    return (const uint8_t *)packed;
+}
+
+INLINE vector load_inner_limb(const void *rows, UNUSED size_t stride, size_t term, size_t row, int limb) {
+    return load_packed_limb((const vector *)((const uint8_t *const *)rows)[row] + term * PACKED_PRIME_VECTORS, 1, limb);
+}
+
+_Static_assert(MAX_TERM_COUNT >= 1024, "shared.h allows an inner block to have 1,024 vectors");
+
 INLINE void multiply_inner_tile(tile result, const uint8_t **left, const uint8_t **right, size_t size) {
-    UNROLL for (size_t row = 0; row < INNER_LEFT_ROWS; row++) result[row][0] = (vector){0};
-    UNROLL for (int limb = 0; limb < LIMB_COUNT; limb++) {
-        vector sums[INNER_LEFT_ROWS][2] = {0};
-        for (size_t offset = 0; offset < size; offset += VECTOR_SIZE) {
-            vector factor = GET_LIMB(load_vector(right[0] + offset, size - offset), limb);
-            UNROLL for (size_t row = 0; row < INNER_LEFT_ROWS; row++) {
-                vector value = load_vector(left[row] + offset, size - offset);
-                sums[row][0] += multiply_low_halves(factor, value);
-                sums[row][1] += multiply_low_halves(factor, value >> 32);
-            }
-        }
-        UNROLL for (size_t row = 0; row < INNER_LEFT_ROWS; row++) {
-            vector sum = SHIFT_PRIME(sums[row][0], 0) + SHIFT_PRIME(sums[row][1], 32);
-            result[row][0] += SHIFT_PRIME(sum, LIMB_BITS * limb);
-        }
-    }
+    size_t depth = round_up(size, VECTOR_SIZE) / VECTOR_SIZE;
+    struct prime_operands operands = {left, right, load_inner_limb, load_inner_limb, depth, INNER_RIGHT_ROWS};
+    multiply_limbs(result, operands);
 }
 
 #include "shared.h"

@@ -3,6 +3,7 @@
 #include <immintrin.h>
 
 #define VECTOR_SIZE 64
+#define SPLIT_VECTORS 1
 #define TARGET __attribute__((target("avx512f,avx512bw,avx512vl,avx512vbmi,avx512ifma,gfni")))
 #include "matmul.h"
 
@@ -30,8 +31,10 @@ INLINE vector multiply_binary(vector left, vector right) {
     return (vector)_mm512_gf2p8mul_epi8((__m512i)left, (__m512i)right);
 }
 
-INLINE vector scale_binary(vector value, uint8_t coefficient) {
-    return multiply_binary(value, (vector)_mm512_set1_epi8(coefficient));
+INLINE struct split_vector split_binary(vector value) { return (struct split_vector){{value}}; }
+
+INLINE vector scale_split(struct split_vector value, uint8_t coefficient) {
+    return multiply_binary(value.parts[0], (vector)_mm512_set1_epi8(coefficient));
 }
 
 /* Multiplies each byte of `value` by the 8x8 bit matrix in the same word of `matrices`. */
@@ -90,6 +93,7 @@ KERNEL bool matmul_binary(const struct matmul_task *task) {
  * For at most 2,048 terms, 0 <= S - estimate * 2**40 < 2**52, so the residue determines the difference exactly.
  */
 enum { LIMB_BITS = 31, FACTOR_BITS = 52, ESTIMATE_SHIFT = 40, PRIME_TILE_ROWS = 6, PRIME_TILE_VECTORS = 2 };
+enum { SHORT_TILE_ROWS = 2 }; /* The matrices of the checks have one or two rows. */
 _Static_assert(2 * BLOCK_INPUTS <= 2048, "BLOCK_INPUTS exceeds the error bound of the F_p estimate");
 
 #define GET_TOP_BITS(value) ((value) >> (PRIME_BITS - FACTOR_BITS))
@@ -132,27 +136,41 @@ INLINE void pack_prime(vector *packed, size_t stride, vector value) {
     packed[stride] = get_limb(value, 1);
 }
 
-INLINE void multiply_prime_tile(tile result, const void *prepared, const vector *panel, size_t depth, size_t vectors) {
+INLINE void multiply_prime_rows(tile result, const void *prepared, const vector *panel, size_t depth, size_t vectors,
+                                size_t row_count) {
     const uint64_t(*factors)[2 * depth][2] = prepared;
     struct lazy_sum sums[PRIME_TILE_ROWS][PRIME_TILE_VECTORS] = {0};
     for (size_t term = 0; term < 2 * depth; term++, panel += vectors)
-        UNROLL for (size_t row = 0; row < PRIME_TILE_ROWS; row++)
+        UNROLL for (size_t row = 0; row < row_count; row++)
             UNROLL for (size_t column = 0; column < vectors; column++)
                 add_term(&sums[row][column], broadcast_word(factors[row][term][0]),
                          broadcast_word(factors[row][term][1]), panel[column]);
-    UNROLL for (size_t row = 0; row < PRIME_TILE_ROWS; row++)
+    UNROLL for (size_t row = 0; row < row_count; row++)
         UNROLL for (size_t column = 0; column < vectors; column++)
             result[row][column] = reduce_prime(resolve_sum(sums[row][column]));
 }
 
-KERNEL bool matmul_prime(const struct matmul_task *task) {
-    return multiply_blocks(task, (struct tiling){
-        .element_size = 8, .rows = PRIME_TILE_ROWS, .vectors = PRIME_TILE_VECTORS, .depth_multiple = 1,
-        .prepared_size = 32, .packed_vectors = 2,
-        .prepare = prepare_prime, .pack = pack_prime, .multiply = multiply_prime_tile, .add = add_prime});
+INLINE void multiply_prime_tile(tile result, const void *prepared, const vector *panel, size_t depth, size_t vectors) {
+    multiply_prime_rows(result, prepared, panel, depth, vectors, PRIME_TILE_ROWS);
 }
 
-enum { INNER_LEFT_ROWS = 4, INNER_RIGHT_ROWS = 2 };
+INLINE void multiply_short_tile(tile result, const void *prepared, const vector *panel, size_t depth, size_t vectors) {
+    multiply_prime_rows(result, prepared, panel, depth, vectors, SHORT_TILE_ROWS);
+}
+
+KERNEL bool matmul_prime(const struct matmul_task *task) {
+    struct tiling tiling = {
+        .element_size = 8, .rows = PRIME_TILE_ROWS, .vectors = PRIME_TILE_VECTORS, .depth_multiple = 1,
+        .prepared_size = 32, .packed_vectors = 2,
+        .prepare = prepare_prime, .pack = pack_prime, .multiply = multiply_prime_tile, .add = add_prime};
+    if (task->output_count > SHORT_TILE_ROWS) return multiply_blocks(task, tiling);
+    tiling.rows = SHORT_TILE_ROWS, tiling.multiply = multiply_short_tile;
+    return multiply_blocks(task, tiling);
+}
+
+enum { INNER_LEFT_ROWS = 4, INNER_RIGHT_ROWS = 2, INNER_PACKED_VECTORS = 0 };
+
+INLINE const uint8_t *pack_inner_row(UNUSED vector *packed, const uint8_t *row, UNUSED size_t size) { return row; }
 
 INLINE void multiply_inner_tile(tile result, const uint8_t **left, const uint8_t **right, size_t size) {
     struct lazy_sum sums[INNER_LEFT_ROWS][INNER_RIGHT_ROWS] = {0};

@@ -17,13 +17,6 @@ INLINE vector double_binary(vector value) {
     return (vector)((bytes + bytes) ^ (overflow & 0x1B));
 }
 
-INLINE vector multiply_binary(vector left, vector right) {
-    vector product = {0};
-    UNROLL for (int bit = 0; bit < 8; bit++)
-        product = double_binary(product) ^ (left & (vector)((signed_byte_vector)(right << bit) < 0));
-    return product;
-}
-
 /* Exchanges the bits selected by `mask` with those `distance` positions higher. */
 INLINE vector swap_bits(vector value, uint64_t mask, int distance) {
     vector difference = (value ^ (value >> distance)) & mask;

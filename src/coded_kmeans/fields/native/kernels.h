@@ -56,7 +56,7 @@ struct cauchy_form { uint8_t constants[COSET_SIZE][COSET_SIZE]; struct { uint8_t
 struct line_task {
     uint8_t *const *outputs;
     const uint8_t *table, *weights, *skipped_sets;
-    size_t output_count, row_count, set_count, set_size;
+    size_t output_count, row_count, set_count, set_size; /* `set_size` is at most UINT8_MAX. */
     uint8_t *totals; /* One line per output, initially zero. It gets the same digest as the output. */
 };
 enum { LINE_BYTES = 64 };
@@ -70,8 +70,8 @@ struct instruction_set {
     elementwise_kernel *elementwise[FIELD_COUNT][OPERATION_COUNT];
     bool (*matmul[FIELD_COUNT])(const struct matmul_task *task); /* Returns false if allocation fails. */
     void (*multiply_cauchy)(struct matmul_task task, const struct cauchy_form *form, size_t count, uint8_t *digests);
-    void (*multiply_transposed)(uint8_t *output, const uint8_t *const *left, size_t left_count,
-                                const uint8_t *const *right, size_t right_count, size_t row_size);
+    bool (*multiply_transposed)(uint8_t *output, const uint8_t *const *left, size_t left_count,
+                                const uint8_t *const *right, size_t right_count, size_t row_size); /* As `matmul`. */
     void (*combine_lines[FIELD_COUNT])(struct line_task task);
     uint64_t (*compute_digest[FIELD_COUNT])(const uint8_t *values, size_t size);
     void (*reduce_random_words)(uint8_t *output, const uint8_t *values, size_t size);

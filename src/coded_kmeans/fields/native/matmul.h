@@ -40,7 +40,7 @@ struct block {
 
 INLINE size_t round_up(size_t value, size_t multiple) { return (value + multiple - 1) / multiple * multiple; }
 
-INLINE void pack_unchanged(vector *packed, __attribute__((unused)) size_t stride, vector value) { *packed = value; }
+INLINE void pack_unchanged(vector *packed, UNUSED size_t stride, vector value) { *packed = value; }
 
 /* Position in the input of the next strip, which is prefetched a few cache lines per tile. */
 struct prefetcher { size_t input, offset, start, end, lines_per_tile; };
@@ -68,7 +68,8 @@ INLINE void multiply_strip(struct block block, struct tiling tiling, size_t offs
             }
     }
     size_t end = offset + panel_count * panel_size;
-    struct prefetcher next = {.offset = end, .start = end, .end = MIN(2 * end - offset, block.row_size)};
+    size_t start = end + CACHE_LINE_SIZE - 1; /* In an unaligned row, the line at `end` is already loaded. */
+    struct prefetcher next = {.offset = start, .start = start, .end = MIN(2 * end - offset, block.row_size)};
     if (end < block.row_size)
         next.lines_per_tile = block.input_count * tiling.rows * panel_size / (CACHE_LINE_SIZE * block.output_count) + 1;
     for (size_t first = 0; first < block.output_count; first += tiling.rows)

@@ -199,9 +199,11 @@ METHOD(multiply_transposed) {
             right.size);
     REQUIRE(is_product(output.len, left.count, right.count, 8), "output of %zd bytes does not match shape (%zd, %zd)",
             output.len, left.count, right.count);
+    bool succeeded;
     RUN_KERNEL(left.size / PRODUCTS_PER_WORK_UNIT * left.count * right.count,
-               kernels->multiply_transposed(output.buf, left.starts, left.count, right.starts, right.count, left.size));
-    Py_RETURN_NONE;
+               succeeded = kernels->multiply_transposed(output.buf, left.starts, left.count, right.starts, right.count,
+                                                        left.size));
+    return succeeded ? Py_NewRef(Py_None) : PyErr_NoMemory();
 }
 
 static bool are_writable(const struct rows *rows) {

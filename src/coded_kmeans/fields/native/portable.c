@@ -1,5 +1,6 @@
 /* Kernels without intrinsics. The compiler maps the 16-byte vectors to the baseline SIMD unit, if there is one. */
 #define VECTOR_SIZE 16
+#define SPLIT_VECTORS 1
 #define TARGET
 #include "emulated.h"
 #include "matmul.h"
@@ -55,7 +56,7 @@ KERNEL void apply_linear_map(uint8_t *output, const uint8_t *table, const uint8_
 }
 
 /* F_p: scalar 128-bit sums, which hold a folded value and FOLD_INTERVAL products below 2**122. */
-enum { FOLD_INTERVAL = 32, PRIME_TILE_ROWS = 2, INNER_LEFT_ROWS = 4, INNER_RIGHT_ROWS = 1 };
+enum { FOLD_INTERVAL = 32, PRIME_TILE_ROWS = 2, INNER_LEFT_ROWS = 4, INNER_RIGHT_ROWS = 1, INNER_PACKED_VECTORS = 0 };
 
 INLINE wide_word fold_wide(wide_word value) { return (value & PRIME) + (value >> PRIME_BITS); }
 
@@ -85,6 +86,8 @@ KERNEL bool matmul_prime(const struct matmul_task *task) {
         .prepare = prepare_prime, .pack = pack_unchanged, .multiply = multiply_prime_tile, .add = add_prime});
 }
 
+INLINE const uint8_t *pack_inner_row(UNUSED vector *packed, const uint8_t *row, UNUSED size_t size) { return row; }
+
 INLINE void multiply_inner_tile(tile result, const uint8_t **left, const uint8_t **right, size_t size) {
     wide_word sums[INNER_LEFT_ROWS] = {0};
     for (size_t first = 0; first < size; first += 8 * FOLD_INTERVAL) {
@@ -96,8 +99,17 @@ INLINE void multiply_inner_tile(tile result, const uint8_t **left, const uint8_t
     UNROLL for (size_t row = 0; row < INNER_LEFT_ROWS; row++) result[row][0] = (vector){reduce_wide(sums[row]), 0};
 }
 
-INLINE vector scale_binary(vector value, uint8_t coefficient) {
-    return multiply_binary(value, (vector)((byte_vector){0} + coefficient));
+INLINE vector multiply_binary(vector left, vector right) {
+    vector product = {0};
+    UNROLL for (int bit = 0; bit < 8; bit++)
+        product = double_binary(product) ^ (left & (vector)((signed_byte_vector)(right << bit) < 0));
+    return product;
+}
+
+INLINE struct split_vector split_binary(vector value) { return (struct split_vector){{value}}; }
+
+INLINE vector scale_split(struct split_vector value, uint8_t coefficient) {
+    return multiply_binary(value.parts[0], (vector)((byte_vector){0} + coefficient));
 }
 
 #include "shared.h"

@@ -34,21 +34,43 @@ DEFINE_ELEMENTWISE(multiply_prime)
 /* A weight serves this many rows. They serve all outputs while they are in the L1 cache. */
 enum { PAD_TILE_ROWS = 4 };
 
-INLINE void combine_binary_vectors(vector *sums, const uint8_t **rows, const uint8_t *weights, size_t count) {
-    UNROLL for (size_t row = 0; row < PAD_TILE_ROWS; row++) sums[row] = (vector){0};
-    for (size_t index = 0; index < count; index++)
+enum { LINE_VECTORS = LINE_BYTES / VECTOR_SIZE };
+
+/* One set's lines in the rows of a tile. If `split` is not NULL, it has them as [member][row][vector of the line]. */
+struct line_tile {
+    const uint8_t *rows[PAD_TILE_ROWS];
+    struct split_vector (*split)[PAD_TILE_ROWS][LINE_VECTORS];
+    size_t member_count;
+};
+
+INLINE vector load_line_vector(const struct line_tile *lines, size_t member, size_t row, size_t column) {
+    return load_vector(lines->rows[row] + member * LINE_BYTES + column * VECTOR_SIZE, VECTOR_SIZE);
+}
+
+INLINE void split_lines(const struct line_tile *lines) {
+    for (size_t member = 0; member < lines->member_count; member++)
         UNROLL for (size_t row = 0; row < PAD_TILE_ROWS; row++)
-            sums[row] ^= scale_binary(load_vector(rows[row] + index * LINE_BYTES, VECTOR_SIZE), weights[index]);
+            UNROLL for (size_t column = 0; column < LINE_VECTORS; column++)
+                lines->split[member][row][column] = split_binary(load_line_vector(lines, member, row, column));
+}
+
+INLINE void combine_binary_vectors(vector *sums, const struct line_tile *lines, size_t column, const uint8_t *weights) {
+    UNROLL for (size_t row = 0; row < PAD_TILE_ROWS; row++) sums[row] = (vector){0};
+    for (size_t member = 0; member < lines->member_count; member++)
+        UNROLL for (size_t row = 0; row < PAD_TILE_ROWS; row++)
+            sums[row] ^= lines->split ? scale_split(lines->split[member][row][column], weights[member])
+                                      : scale_binary(load_line_vector(lines, member, row, column), weights[member]);
     UNROLL for (size_t row = 0; row < PAD_TILE_ROWS; row++) sums[row] = transpose_words(sums[row]);
 }
 
 /* A product of a 21-bit and a 32-bit limb leaves room for 2**11 terms. */
-INLINE void combine_prime_vectors(vector *results, const uint8_t **rows, const uint8_t *weights, size_t count) {
+INLINE void combine_prime_vectors(vector *results, const struct line_tile *lines, size_t column,
+                                  const uint8_t *weights) {
     vector sums[PAD_TILE_ROWS][3][2] = {0};
-    for (size_t index = 0; index < count; index++)
+    for (size_t member = 0; member < lines->member_count; member++)
         UNROLL for (size_t row = 0; row < PAD_TILE_ROWS; row++) {
-            vector value = load_vector(rows[row] + index * LINE_BYTES, VECTOR_SIZE);
-            vector weight = broadcast_word(load_word(weights + 8 * index));
+            vector value = load_line_vector(lines, member, row, column);
+            vector weight = broadcast_word(load_word(weights + 8 * member));
             UNROLL for (int limb = 0; limb < 3; limb++)
                 UNROLL for (int half = 0; half < 2; half++)
                     sums[row][limb][half] += multiply_low_halves(weight >> 21 * limb & 0x1FFFFF, value >> 32 * half);
@@ -59,44 +81,61 @@ INLINE void combine_prime_vectors(vector *results, const uint8_t **rows, const u
                                     SHIFT_PRIME(sums[row][2][0], 42) + SHIFT_PRIME(sums[row][2][1], 13));
 }
 
-/* A tile that extends past the last row repeats that row. */
-INLINE void combine_field_lines(struct line_task task, size_t element_size,
-                                void (*combine)(vector *, const uint8_t **, const uint8_t *, size_t)) {
+/* A tile that extends past the last row repeats that row. `lines` provides the memory of its `split`, if any. */
+INLINE void combine_field_lines(struct line_task task, struct line_tile lines, size_t element_size,
+                                void (*combine)(vector *, const struct line_tile *, size_t, const uint8_t *)) {
+    lines.member_count = task.set_size;
     size_t set_bytes = task.set_size * LINE_BYTES, row_bytes = task.set_count * set_bytes;
     size_t prefetch_count = PAD_TILE_ROWS * task.set_size / MAX(task.output_count, 1) + 1;
     for (size_t first = 0; first < task.row_count; first += PAD_TILE_ROWS) {
-        const uint8_t *weights = task.weights, *next_line = task.table + (first + PAD_TILE_ROWS) * row_bytes;
+        const uint8_t *next_line = task.table + (first + PAD_TILE_ROWS) * row_bytes;
         size_t last = MIN(task.row_count - first, PAD_TILE_ROWS) - 1, stride = (task.set_count - 1) * LINE_BYTES;
-        for (size_t index = 0; index < task.output_count; index++) {
-            uint8_t *output = task.outputs[index] + first * stride;
-            bool is_streamed = index && (uintptr_t)output % LINE_BYTES == 0;
-            vector total = load_vector(task.totals + index * LINE_BYTES, VECTOR_SIZE);
-            for (size_t set = 0; set < task.set_count; set++, weights += task.set_size * element_size) {
+        for (size_t set = 0; set < task.set_count; set++) {
+            UNROLL for (size_t row = 0; row < PAD_TILE_ROWS; row++)
+                lines.rows[row] = task.table + (first + MIN(row, last)) * row_bytes + set * set_bytes;
+            if (lines.split) split_lines(&lines);
+            for (size_t index = 0; index < task.output_count; index++) {
                 for (size_t line = 0; line < prefetch_count; line++, next_line += LINE_BYTES)
                     __builtin_prefetch(next_line, 0, 2);
                 if (set == task.skipped_sets[index]) continue;
-                for (size_t offset = 0; offset < LINE_BYTES; offset += VECTOR_SIZE, output += VECTOR_SIZE) {
-                    const uint8_t *rows[PAD_TILE_ROWS];
-                    vector sums[PAD_TILE_ROWS];
-                    UNROLL for (size_t row = 0; row < PAD_TILE_ROWS; row++)
-                        rows[row] = task.table + (first + MIN(row, last)) * row_bytes + set * set_bytes + offset;
-                    combine(sums, rows, weights, task.set_size);
-                    UNROLL for (size_t row = 0; row < PAD_TILE_ROWS; row++) {
+                const uint8_t *weights = task.weights + (index * task.set_count + set) * task.set_size * element_size;
+                size_t output_set = set - (set > task.skipped_sets[index]);
+                uint8_t *output = task.outputs[index] + first * stride + output_set * LINE_BYTES;
+                bool is_streamed = index && (uintptr_t)output % LINE_BYTES == 0;
+                vector total = load_vector(task.totals + index * LINE_BYTES, VECTOR_SIZE);
+                vector sums[LINE_VECTORS][PAD_TILE_ROWS];
+                UNROLL for (size_t column = 0; column < LINE_VECTORS; column++)
+                    combine(sums[column], &lines, column, weights);
+                UNROLL for (size_t row = 0; row < PAD_TILE_ROWS; row++)
+                    UNROLL for (size_t column = 0; column < LINE_VECTORS; column++) {
                         if (row > last) break;
-                        total = element_size == 1 ? add_binary(total, sums[row]) : add_prime(total, sums[row]);
-                        if (is_streamed) stream_vector(output + row * stride, sums[row]);
-                        else store_vector(output + row * stride, sums[row], VECTOR_SIZE);
+                        vector sum = sums[column][row];
+                        total = element_size == 1 ? add_binary(total, sum) : add_prime(total, sum);
+                        if (is_streamed) stream_vector(output + row * stride + column * VECTOR_SIZE, sum);
+                        else store_vector(output + row * stride + column * VECTOR_SIZE, sum, VECTOR_SIZE);
                     }
-                }
+                store_vector(task.totals + index * LINE_BYTES, total, VECTOR_SIZE);
             }
-            store_vector(task.totals + index * LINE_BYTES, total, VECTOR_SIZE);
         }
     }
     __sync_synchronize(); /* Orders the streaming stores. */
 }
 
-KERNEL void combine_binary_lines(struct line_task task) { combine_field_lines(task, 1, combine_binary_vectors); }
-KERNEL void combine_prime_lines(struct line_task task) { combine_field_lines(task, 8, combine_prime_vectors); }
+/* Splitting the lines in advance needs a further pass, so it gains only if several outputs share it. */
+enum { MIN_SPLIT_OUTPUT_COUNT = 3 };
+
+KERNEL void combine_binary_lines(struct line_task task) {
+    if (SPLIT_VECTORS > 1 && task.output_count >= MIN_SPLIT_OUTPUT_COUNT) {
+        struct split_vector split[task.set_size][PAD_TILE_ROWS][LINE_VECTORS];
+        combine_field_lines(task, (struct line_tile){.split = split}, 1, combine_binary_vectors);
+    } else {
+        combine_field_lines(task, (struct line_tile){0}, 1, combine_binary_vectors);
+    }
+}
+
+KERNEL void combine_prime_lines(struct line_task task) {
+    combine_field_lines(task, (struct line_tile){0}, 8, combine_prime_vectors);
+}
 
 KERNEL uint64_t compute_binary_digest(const uint8_t *values, size_t size) {
     vector sums = {0};
@@ -201,28 +240,51 @@ KERNEL void run_gates(uint8_t *const *matrices, size_t width, const struct gate 
     }
 }
 
-/* Tiles that extend past the last row repeat that row, and the surplus results are discarded. */
-KERNEL void multiply_transposed(uint8_t *output, const uint8_t *const *left, size_t left_count,
+/* A block of this many right rows stays in the L2 cache, also when it is packed. */
+enum { INNER_BLOCK_ROWS = 40, PACKED_ROW_VECTORS = INNER_PACKED_VECTORS * INNER_BLOCK_SIZE / VECTOR_SIZE };
+
+/* Adds the inner products of `size` bytes from `offset` to output[left row, right row], whose rows have `output_stride`
+ * bytes. Tiles that extend past the last row repeat that row, and the surplus results are discarded. */
+INLINE void multiply_inner_block(uint8_t *output, size_t output_stride, const uint8_t *const *left, size_t left_count,
+                                 const uint8_t *const *right, size_t right_count, size_t offset, size_t size,
+                                 vector *packed) {
+    const uint8_t *block_rows[INNER_BLOCK_ROWS], *left_rows[INNER_LEFT_ROWS], *right_rows[INNER_RIGHT_ROWS];
+    vector *packed_right = packed + INNER_LEFT_ROWS * PACKED_ROW_VECTORS;
+    for (size_t row = 0; row < right_count; row++)
+        block_rows[row] = pack_inner_row(packed_right + row * PACKED_ROW_VECTORS, right[row] + offset, size);
+    for (size_t first_row = 0; first_row < left_count; first_row += INNER_LEFT_ROWS) {
+        for (size_t row = 0; row < INNER_LEFT_ROWS; row++)
+            left_rows[row] = pack_inner_row(packed + row * PACKED_ROW_VECTORS,
+                                            left[MIN(first_row + row, left_count - 1)] + offset, size);
+        for (size_t first_column = 0; first_column < right_count; first_column += INNER_RIGHT_ROWS) {
+            tile result;
+            for (size_t column = 0; column < INNER_RIGHT_ROWS; column++)
+                right_rows[column] = block_rows[MIN(first_column + column, right_count - 1)];
+            /* A constant size removes the partial loads from the inner loop. */
+            if (size == INNER_BLOCK_SIZE) multiply_inner_tile(result, left_rows, right_rows, INNER_BLOCK_SIZE);
+            else multiply_inner_tile(result, left_rows, right_rows, size);
+            for (size_t row = 0; row < MIN(left_count - first_row, INNER_LEFT_ROWS); row++)
+                for (size_t column = 0; column < MIN(right_count - first_column, INNER_RIGHT_ROWS); column++)
+                    accumulate_words(output + (first_row + row) * output_stride + 8 * (first_column + column),
+                                     result[row][column]);
+        }
+    }
+}
+
+KERNEL bool multiply_transposed(uint8_t *output, const uint8_t *const *left, size_t left_count,
                                 const uint8_t *const *right, size_t right_count, size_t row_size) {
+    size_t packed_row_count = INNER_LEFT_ROWS + MIN(right_count, INNER_BLOCK_ROWS);
+    void *scratch = malloc(CACHE_LINE_SIZE + packed_row_count * PACKED_ROW_VECTORS * VECTOR_SIZE);
+    if (!scratch) return false;
+    vector *packed = (vector *)round_up((uintptr_t)scratch, CACHE_LINE_SIZE);
     memset(output, 0, 8 * left_count * right_count);
     for (size_t offset = 0; offset < row_size; offset += INNER_BLOCK_SIZE)
-        for (size_t first_row = 0; first_row < left_count; first_row += INNER_LEFT_ROWS)
-            for (size_t first_column = 0; first_column < right_count; first_column += INNER_RIGHT_ROWS) {
-                const uint8_t *left_rows[INNER_LEFT_ROWS], *right_rows[INNER_RIGHT_ROWS];
-                tile result;
-                for (size_t row = 0; row < INNER_LEFT_ROWS; row++)
-                    left_rows[row] = left[MIN(first_row + row, left_count - 1)] + offset;
-                for (size_t column = 0; column < INNER_RIGHT_ROWS; column++)
-                    right_rows[column] = right[MIN(first_column + column, right_count - 1)] + offset;
-                /* A constant size removes the partial loads from the inner loop. */
-                if (row_size - offset >= INNER_BLOCK_SIZE)
-                    multiply_inner_tile(result, left_rows, right_rows, INNER_BLOCK_SIZE);
-                else multiply_inner_tile(result, left_rows, right_rows, row_size - offset);
-                for (size_t row = 0; row < MIN(left_count - first_row, INNER_LEFT_ROWS); row++)
-                    for (size_t column = 0; column < MIN(right_count - first_column, INNER_RIGHT_ROWS); column++)
-                        accumulate_words(output + 8 * ((first_row + row) * right_count + first_column + column),
-                                         result[row][column]);
-            }
+        for (size_t first = 0; first < right_count; first += INNER_BLOCK_ROWS)
+            multiply_inner_block(output + 8 * first, 8 * right_count, left, left_count, right + first,
+                                 MIN(right_count - first, INNER_BLOCK_ROWS), offset,
+                                 MIN(row_size - offset, INNER_BLOCK_SIZE), packed);
+    free(scratch);
+    return true;
 }
 
 enum { PLANE_COUNT = 8 * LANE_COUNT, PLANES_SIZE = PLANE_COUNT * VECTOR_SIZE };

@@ -1,7 +1,7 @@
 /* Vector types and arithmetic, in GCC/Clang vector extensions.
  *
- * Each instruction set's source file defines VECTOR_SIZE and TARGET, includes this header, and then defines the
- * primitives that are declared here.
+ * Each instruction set's source file defines VECTOR_SIZE, SPLIT_VECTORS and TARGET, includes this header, and then
+ * defines the primitives that are declared here.
  */
 #pragma once
 
@@ -9,6 +9,7 @@
 
 #define INLINE static inline __attribute__((always_inline)) TARGET
 #define KERNEL static TARGET
+#define UNUSED __attribute__((unused))
 #define UNROLL _Pragma("GCC unroll 16")
 
 typedef uint64_t vector __attribute__((vector_size(VECTOR_SIZE), may_alias));
@@ -16,13 +17,19 @@ typedef int64_t signed_vector __attribute__((vector_size(VECTOR_SIZE)));
 typedef uint8_t byte_vector __attribute__((vector_size(VECTOR_SIZE)));
 typedef int8_t signed_byte_vector __attribute__((vector_size(VECTOR_SIZE)));
 
+/* A vector in the form that a product with a constant of GF(2**8) reads. Several products can share it. */
+struct split_vector {
+    vector parts[SPLIT_VECTORS];
+};
+
 /* Primitives. Loads and stores access only `size` <= VECTOR_SIZE bytes; a load fills the remainder with zeros. */
 INLINE vector load_partial(const uint8_t *source, size_t size);
 INLINE void store_partial(uint8_t *destination, vector value, size_t size);
 INLINE void stream_vector(uint8_t *destination, vector value); /* Aligned. It may bypass the cache. */
 INLINE vector multiply_low_halves(vector left, vector right); /* 32 x 32 -> 64 bits in each word. */
 INLINE vector multiply_binary(vector left, vector right);
-INLINE vector scale_binary(vector value, uint8_t coefficient);
+INLINE struct split_vector split_binary(vector value);
+INLINE vector scale_split(struct split_vector value, uint8_t coefficient);
 INLINE vector transpose_words(vector value); /* Each word is an 8x8 bit matrix, most significant bit first. */
 
 INLINE vector load_vector(const uint8_t *source, size_t size) {
@@ -40,6 +47,8 @@ INLINE void store_vector(uint8_t *destination, vector value, size_t size) {
 INLINE vector broadcast_word(uint64_t word) { return (vector){0} + word; }
 
 INLINE vector add_binary(vector left, vector right) { return left ^ right; }
+
+INLINE vector scale_binary(vector value, uint8_t coefficient) { return scale_split(split_binary(value), coefficient); }
 
 /* Maps -PRIME <= value < PRIME to its canonical representative. */
 INLINE vector reduce_signed(vector value) { return value + ((vector)((signed_vector)value < 0) & PRIME); }
