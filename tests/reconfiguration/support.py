@@ -16,8 +16,8 @@ def create_host(network, number, **keys):
     return {"address": address, "listen_address": address, "operator": f"operator-{number}", **keys}
 
 
-def parse_inventory(hosts):
-    return msgspec.convert({"hosts": hosts}, Inventory)
+def parse_inventory(hosts, sites=()):
+    return msgspec.convert({"hosts": hosts, "sites": sites}, Inventory)
 
 
 class Consortium:

@@ -172,3 +172,25 @@ def test_local_cluster_retires_spares_before_members(tmp_path):
     assert (final.group_count, final.worker_indexes, final.coordinator_indexes) == (1, [*range(5)], [0, 1])
     with pytest.raises(InvalidInputError, match="3 workers are too few"):
         take_step(ChangeRequest(worker_count=3), final)
+
+
+def create_site_inventory(numbers):
+    """No host has a coordinator or etcd, and the site with the lowest number has the shortest round trip."""
+    sites = [{"name": f"operator-{each}", "round_trip_milliseconds": 10 + each} for each in numbers]
+    return parse_inventory([create_host(NETWORK, each) for each in numbers], sites)
+
+
+@pytest.mark.parametrize(
+    ("numbers", "expected_numbers"),
+    [(range(8), [1, 2, 3]), (range(2, 8), [2, 3, 4]), ([0, *range(3, 8)], [0, 3, 4]), (range(4, 10), [4, 5, 6])],
+)
+def test_chosen_control_hosts_are_kept_and_completed_to_three(tmp_path, numbers, expected_numbers):
+    options = {"privacy_threshold": 1, "fault_threshold": 1, "holders": ["a"], "has_keys": False}
+    initial = initialize_bundles(tmp_path, create_site_inventory(range(1, 7)), **options)
+    request = ChangeRequest(inventory=create_site_inventory(numbers))
+    expected_addresses = [f"{NETWORK}.{each}" for each in expected_numbers]
+    for configuration in (initial, *list_configurations(request, initial)):
+        roster = request.match_processes(configuration)
+        assert [host.address for host in roster.inventory.etcd_hosts] == expected_addresses
+        assert sorted(host.address for host in roster.coordinators.values()) == expected_addresses
+    assert len(configuration.coordinator_indexes) == 3

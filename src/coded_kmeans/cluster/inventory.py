@@ -4,6 +4,7 @@ import ipaddress
 import math
 import re
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 from pathlib import PurePosixPath
 from typing import Annotated
 
@@ -141,14 +142,17 @@ class Inventory(Config, frozen=True, kw_only=True):
 
     @property
     def coordinator_hosts(self) -> list[Host]:
-        return [host for host in self.hosts if host.coordinator] or self._choose_control_hosts()
+        return [host for host in self.hosts if host.coordinator] or self.choose_control_hosts()
 
     @property
     def etcd_hosts(self) -> list[Host]:
-        return [host for host in self.hosts if host.etcd] or self._choose_control_hosts()
+        return [host for host in self.hosts if host.etcd] or self.choose_control_hosts()
 
-    def _choose_control_hosts(self) -> list[Host]:
-        """If no host has either role, return the first host of the sites with the shortest round trips."""
+    def choose_control_hosts(self, kept_hosts: Sequence[Host] = ()) -> list[Host]:
+        """If no host has either role, return the hosts that run both, and otherwise none.
+
+        The first hosts of the other sites with the shortest round trips complete `kept_hosts` to ETCD_MEMBER_COUNT.
+        """
         if len(self.sites) < ETCD_MEMBER_COUNT or any(host.coordinator or host.etcd for host in self.hosts):
             return []
 
@@ -156,7 +160,10 @@ class Inventory(Config, frozen=True, kw_only=True):
             round_trip = math.inf if site.round_trip_milliseconds is None else site.round_trip_milliseconds
             return round_trip, -(site.uplink_megabits_per_second or 0)
 
-        addresses = {site.hosts[0].address for site in sorted(self.list_sites(), key=rank_site)[:ETCD_MEMBER_COUNT]}
+        kept_site_names = {host.site_name for host in kept_hosts}
+        other_sites = sorted((site for site in self.list_sites() if site.name not in kept_site_names), key=rank_site)
+        addresses = {site.hosts[0].address for site in other_sites[: max(ETCD_MEMBER_COUNT - len(kept_hosts), 0)]}
+        addresses.update(host.address for host in kept_hosts)
         return [host for host in self.hosts if host.address in addresses]
 
     def list_sites(self) -> tuple[Site, ...]:

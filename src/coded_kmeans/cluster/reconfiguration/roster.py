@@ -64,13 +64,10 @@ class _HostIndexes:
 
 
 def _keep_control_hosts(cluster: ClusterConfig, inventory: Inventory) -> Inventory:
-    """If `cluster init` has chosen the hosts of the coordinators and etcd members, further sites do not move them."""
-    if any(host.coordinator or host.etcd for host in inventory.hosts):
-        return inventory
+    """Of the coordinators' and etcd members' hosts that `cluster init` has chosen, replace only those that leave."""
     indexes = _HostIndexes(cluster.coordinator_addresses, cluster.coordinator_indexes)
-    hosts = (
-        replace(host, coordinator=True, etcd=True) if indexes.find_indexes(host) else host for host in inventory.hosts
-    )
+    chosen_hosts = inventory.choose_control_hosts(list(filter(indexes.find_indexes, inventory.hosts)))
+    hosts = (replace(host, coordinator=True, etcd=True) if host in chosen_hosts else host for host in inventory.hosts)
     return replace(inventory, hosts=tuple(hosts))
 
 
