@@ -36,7 +36,7 @@ def create_directory(path, has_keys=True):
     return path
 
 
-def update_directory(directory, has_keys=True):
+def update_directory(directory, has_keys=None):
     """Run the steps of the command that precede its first wait."""
     files, inventory = ClusterFiles(directory, directory, has_keys), parse_inventory(LATER_HOSTS)
     cluster = load_config(files.profile.cluster, ClusterConfig)
@@ -67,6 +67,15 @@ def test_new_and_moved_hosts_get_bundles_without_keys(tmp_path):
         *["coordinator 3"] * 2,
         "metadata 1",
     ]
+
+
+@pytest.mark.parametrize(
+    ("had_keys", "has_keys", "expected_key_count"),
+    [(False, None, 0), (True, None, 4), (False, True, 4), (True, False, 0)],
+)
+def test_new_host_gets_keys_only_if_the_others_did_or_on_request(tmp_path, had_keys, has_keys, expected_key_count):
+    update_directory(create_directory(tmp_path, had_keys), has_keys)
+    assert len(list(tmp_path.glob(f"hosts/{NETWORK}.9/**/*.key"))) == expected_key_count
 
 
 def test_repetition_completes_the_directory_after_a_kill_at_any_write(tmp_path):

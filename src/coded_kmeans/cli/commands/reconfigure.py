@@ -46,9 +46,14 @@ def reconfigure_cluster(
     authority_directory: Annotated[
         Path | None, typer.Option("--authority", metavar="DIR", help="The directory of ca.key. Default: the cluster's.")
     ] = None,
-    has_no_keys: Annotated[
-        bool, typer.Option("--no-keys", help="With --inventory: new hosts create their own keys.")
-    ] = False,
+    has_keys: Annotated[
+        bool | None,
+        typer.Option(
+            "--keys/--no-keys",
+            help="With --inventory: write the keys of new hosts, or let those create their own. "
+            "Default: --no-keys if any host was added with it.",
+        ),
+    ] = None,
     is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Print the difference and change nothing.")] = False,
     timeout_seconds: Annotated[
         float | None, typer.Option("--timeout", metavar="SECONDS", min=0, help="Stop waiting. A repetition continues.")
@@ -68,7 +73,7 @@ def reconfigure_cluster(
 
     if inventory_file and (worker_count or coordinator_count):
         raise InvalidInputError("--inventory excludes --workers and --coordinators")
-    if has_no_keys and not inventory_file:
+    if has_keys is False and not inventory_file:
         raise InvalidInputError("--no-keys needs --inventory")
     request = ChangeRequest(
         inventory=load_config(inventory_file, Inventory) if inventory_file else None,
@@ -79,7 +84,7 @@ def reconfigure_cluster(
         group_size=group_size,
         group_count=group_count,
     )
-    files = ClusterFiles(directory, authority_directory or directory, has_keys=not has_no_keys)
+    files = ClusterFiles(directory, authority_directory or directory, has_keys)
     consents = [each for path in consent_paths or () for each in (sorted(path.iterdir()) if path.is_dir() else [path])]
 
     async def change_cluster() -> int:

@@ -27,16 +27,25 @@ from coded_kmeans.storage.files import open_atomic_file, sync_directory
 
 
 class ClusterFiles:
-    """`authority_directory` has the CAs' keys. Without `has_keys`, new processes request their certificates."""
+    """`authority_directory` has the CAs' keys. Without `has_keys`, new processes request their certificates.
 
-    def __init__(self, directory: Path, authority_directory: Path, has_keys: bool) -> None:
+    With `has_keys=None`, they do so if `directory` lacks the certificate of any existing process.
+    """
+
+    def __init__(self, directory: Path, authority_directory: Path, has_keys: bool | None) -> None:
         if not (profile_path := directory / "profiles" / "admin.toml").is_file():
             raise InvalidInputError(
                 f"{directory} is not the directory that `cluster init` wrote: {profile_path} is missing"
             )
         self.directory, self.profile = directory, load_config(profile_path, Profile)
         self.is_local = self.profile.cluster.parent.resolve() == directory.resolve()
-        self._authority_directory, self._has_keys = authority_directory, has_keys
+        self._authority_directory = authority_directory
+        self._has_keys = (self.is_local or self._has_all_certificates()) if has_keys is None else has_keys
+
+    def _has_all_certificates(self) -> bool:
+        """A process's certificate is written before its `config.toml`, so an interruption does not change this."""
+        paths = self.directory.glob("hosts/*/*/*/config.toml")
+        return all(path.with_name("identity.crt").exists() for path in paths)
 
     @contextmanager
     def lock_directory(self) -> Iterator[None]:
