@@ -3,6 +3,7 @@ import socket
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -11,7 +12,7 @@ from coded_kmeans.cluster.addresses import allocate_addresses, get_host, is_list
 from coded_kmeans.cluster.directory import initialize_bundles, initialize_cluster
 from coded_kmeans.cluster.inventory import Host, Inventory
 from coded_kmeans.errors import InvalidInputError, UnavailableError
-from coded_kmeans.evaluation.network import measure_network
+from coded_kmeans.evaluation.network import _Participant, measure_network
 from coded_kmeans.net.addresses import parse_address
 
 GROUP_OPTIONS = {"privacy_threshold": 1, "fault_threshold": 1, "group_size": 4, "holders": ["north"]}
@@ -27,6 +28,19 @@ def bundles(tmp_path):
     ]
     initialize_bundles(tmp_path / "cluster", Inventory(hosts=tuple(hosts)), **GROUP_OPTIONS)
     return [tmp_path / "cluster/hosts" / address for address in addresses]
+
+
+def measure_shared_hosts(directory, host_count, **options):
+    """Measure hosts with two workers each, in threads of this process."""
+    network = get_host(allocate_addresses(1)[0]).rpartition(".")[0]
+    addresses = [f"{network}.{index + 2}" for index in range(host_count)]
+    hosts = [
+        Host(address=each, operator=each, listen_address=each, workers=2, coordinator=each == addresses[0])
+        for each in addresses
+    ]
+    initialize_bundles(directory, Inventory(hosts=tuple(hosts)), **GROUP_OPTIONS | options)
+    with ThreadPoolExecutor(host_count) as executor:
+        return list(executor.map(lambda each: measure_network(directory / "hosts" / each, 1000, 0.5, 60), addresses))
 
 
 @pytest.fixture
@@ -80,6 +94,45 @@ def test_local_cluster_is_measured_per_group_on_the_ports_of_its_stopped_workers
     assert [[worker.worker_index for worker in group.workers] for group in groups] == [[0, 1, 2, 3], [4, 5, 6, 7]]
     addresses = load_config(tmp_path / "cluster/cluster.toml", ClusterConfig).worker_addresses
     assert not any(map(is_listening, addresses))
+
+
+def test_no_group_sends_while_another_on_its_hosts_measures_hops(tmp_path, monkeypatch):
+    run_hop, measure_throughput = _Participant._run_hop, _Participant._measure_throughput
+    hop_times, throughput_times = [], []
+
+    def run_delayed_hop(participant):
+        hop_times.append(time.monotonic())
+        time.sleep(0.02 * participant._group_index)
+        return run_hop(participant)
+
+    def record_throughput_start(participant, *arguments):
+        throughput_times.append(time.monotonic())
+        return measure_throughput(participant, *arguments)
+
+    monkeypatch.setattr(_Participant, "_run_hop", run_delayed_hop)
+    monkeypatch.setattr(_Participant, "_measure_throughput", record_throughput_start)
+    assert [len(groups) for groups in measure_shared_hosts(tmp_path / "cluster", 4)] == [2] * 4
+    assert max(hop_times) < min(throughput_times)
+
+
+def test_rates_exclude_the_connections_within_a_host(tmp_path, monkeypatch):
+    measure_throughput, results = _Participant._measure_throughput, []
+
+    def record_results(*arguments):
+        results.append(measure_throughput(*arguments))
+        return results[-1]
+
+    monkeypatch.setattr(_Participant, "_measure_throughput", record_results)
+    [group], *_ = measure_shared_hosts(tmp_path / "cluster", 3, privacy_threshold=2, group_size=6)
+    hosts = [worker.address for worker in group.workers]
+    assert (results[0][:, :6] > 0).tolist() == [[receiver != sender for sender in hosts] for receiver in hosts]
+
+
+def test_failure_of_one_worker_ends_the_other_groups_of_its_host(tmp_path):
+    initialize_cluster(tmp_path / "cluster", worker_count=8, **GROUP_OPTIONS)
+    address = load_config(tmp_path / "cluster/cluster.toml", ClusterConfig).worker_addresses[4]
+    with socket.create_server(parse_address(address)), pytest.raises(UnavailableError, match="port offset"):
+        measure_network(tmp_path / "cluster", 0, 600, 1)
 
 
 def test_host_that_ends_early_fails_the_others(bundles, start_command):

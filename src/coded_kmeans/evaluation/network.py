@@ -12,6 +12,7 @@ import selectors
 import socket
 import statistics
 import struct
+import threading
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -83,17 +84,28 @@ class _Participant:
         self.is_spare = self._group_index >= cluster.group_count
         members = () if self.is_spare else sorted(shape.groups[self._group_index])
         self._addresses = {index: _offset_address(cluster.worker_addresses[index], port_offset) for index in members}
+        remote_indexes = {index for index in members if hosts[index] != hosts[config.index]}
+        # Loopback is much faster than a link, so it is measured only if the whole group is on this host.
+        self._measured_indexes = remote_indexes or set(members)
         self._routes = config.create_routes(cluster)
         self._listen_address = _offset_address(config.listen_address, port_offset)
         self._digest = hashlib.sha256(f"{cluster.cluster_id}/{duration_seconds}".encode()).digest()[:16]
         self._sockets: dict[int, socket.socket] = {}
         self._cleanup = contextlib.ExitStack()
 
-    def measure_rates(self) -> GroupRates:
+    def measure_rates(self, barrier: threading.Barrier) -> GroupRates:
+        """Wait at `barrier`, which this host's participants share, after each hop.
+
+        Groups that share hosts then advance together, and measure their throughput at the same time.
+        """
         with self._cleanup:
+            self._cleanup.push(lambda error_type, *_: barrier.abort() if error_type else None)
             asyncio.run(self._connect_peers())
-            hop_seconds = statistics.median([self._run_hop() for _ in range(1 + HOP_COUNT)][1:])
-            results = self._measure_throughput(hop_seconds)
+            hop_seconds = []
+            for _ in range(1 + HOP_COUNT):
+                hop_seconds.append(self._run_hop())
+                barrier.wait()
+            results = self._measure_throughput(statistics.median(hop_seconds[1:]))
         rates, core_counts, hop_milliseconds = results[:, :-2] / 1e6, results[:, -2], results[:, -1] * 1e3
         sent, received = rates.sum(axis=0), rates.sum(axis=1)
         core_seconds = round(float(np.median(core_counts) / np.median(sent)) * 1e3, 2)
@@ -222,9 +234,12 @@ class _Participant:
             return np.array([*rates, core_count / self._host_worker_count, hop_seconds], "<f8").tobytes()
 
         def send_chunk(index: int, tcp_socket: socket.socket) -> bool:
-            if time.monotonic() < end_time:
-                tcp_socket.send(zeros)
-                return False
+            if index not in self._measured_indexes or time.monotonic() >= end_time:
+                return True
+            tcp_socket.send(zeros)
+            return False
+
+        def send_row(index: int, tcp_socket: socket.socket) -> bool:
             row = unsent_rows.get(index) or encode_row()
             unsent_rows[index] = row[tcp_socket.send(row) :]
             if not unsent_rows[index]:
@@ -233,15 +248,19 @@ class _Participant:
 
         def receive_chunk(index: int, tcp_socket: socket.socket) -> bool:
             data = buffer[: tcp_socket.recv_into(buffer)]
-            if start_time <= time.monotonic() < end_time:
+            if index in self._measured_indexes and start_time <= time.monotonic() < end_time:
                 received_bytes[index] += len(data)
             stream_ends[index] = (stream_ends[index] + data[-row_bytes:])[-row_bytes:]
             if not data and not (len(stream_ends[index]) == row_bytes and any(stream_ends[index][-8:])):
                 raise ConnectionResetError  # A complete row ends with a positive `hop_seconds`.
             return not data
 
+        def send_streams() -> None:
+            self._poll_sockets(selectors.EVENT_WRITE, send_chunk)
+            self._poll_sockets(selectors.EVENT_WRITE, send_row)
+
         with ThreadPoolExecutor(1) as executor:
-            sender = executor.submit(self._poll_sockets, selectors.EVENT_WRITE, send_chunk)
+            sender = executor.submit(send_streams)
             self._poll_sockets(selectors.EVENT_READ, receive_chunk)
             sender.result()
         stream_ends[self._index] = encode_row()
@@ -263,7 +282,11 @@ def measure_network(
     if not configs:
         raise InvalidInputError(f"{directory} is not a cluster directory or bundle with a worker")
     participants = [_Participant(config, port_offset, duration_seconds, timeout_seconds) for config in configs]
-    with ThreadPoolExecutor(len(participants)) as executor:
-        results = executor.map(_Participant.measure_rates, [each for each in participants if not each.is_spare])
-        groups = {result.group_index: result for result in results}
+    if not (members := [each for each in participants if not each.is_spare]):
+        return []
+    barrier = threading.Barrier(len(members))
+    with ThreadPoolExecutor(len(members)) as executor:
+        futures = [executor.submit(each.measure_rates, barrier) for each in members]
+    results = [each.result() for each in futures if not isinstance(each.exception(), threading.BrokenBarrierError)]
+    groups = {result.group_index: result for result in results}
     return [groups[index] for index in sorted(groups)]
