@@ -62,7 +62,8 @@ def measure_coordinators(analysis, phase):
 def create_report(workload, directory, one_way_seconds, capped_bytes_per_second=None):
     events = read_events(directory)
     attempts, group_samples = read_trace(directory)
-    group_size, indexes = attempts[0]["group"]["size"], range(workload.worker_count)
+    group_size = attempts[0]["group"]["size"]
+    indexes = range(workload.worker_count // group_size * group_size)  # The remaining workers are spares.
     capped_rates = {index: (index // group_size, capped_bytes_per_second) for index in indexes}
     rates = capped_rates if capped_bytes_per_second else read_plain_rates(directory)
     workers = read_workers(directory, events, rates, workload.pause_seconds)
@@ -75,7 +76,7 @@ def create_report(workload, directory, one_way_seconds, capped_bytes_per_second=
     receipt_times = [each["time"] - status["created_at"] for each in events if each["kind"] == "upload"]
     report = {
         "state": status["state"],
-        "seal_to_download_seconds": round(downloaded_at - status["sealed_at"], 1),
+        "seal_to_download_seconds": round(downloaded_at - status["sealed_at"], 1) if downloads else None,
         "plain_megabytes_per_second": {
             "mean": round(np.mean(rates), 1),
             "0, 10, 50": summarize_values(rates, (0, 10, 50)),
@@ -164,7 +165,12 @@ def main():
     parser.add_argument("workload", type=Path)
     parser.add_argument("records", type=Path, help="a directory with each host's output directory")
     parser.add_argument("--round-trip-milliseconds", type=float, required=True, help="between idle hosts")
-    parser.add_argument("--megabytes-per-second", type=float, help="a worker's share of capped links, for plain TCP's")
+    parser.add_argument(
+        "--megabytes-per-second",
+        type=float,
+        help="what a worker can send, in place of plain TCP's rate. With n workers, w of them per site, and capped "
+        "uplinks, that is uplink / w * (n - 1) / (n - w)",
+    )
     parser.add_argument("--json", type=Path, help="also write the figures to this file")
     parser.add_argument("--plot", type=Path, help="also draw a timeline to this PNG file")
     arguments = parser.parse_args()

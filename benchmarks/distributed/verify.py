@@ -53,6 +53,8 @@ def compute_reference(workload):
 def compare_downloads(workload, iterations, events):
     """Return the holder indexes and iterations whose download is missing or differs."""
     downloads = {(each["holder_index"], each["iteration"]): each for each in events if each["kind"] == "download"}
+    if len(iterations) != workload.last_iteration:
+        raise ValueError(f"the reference has {len(iterations)} iterations, expected {workload.last_iteration}")
     mismatches = []
     for holder_index in range(workload.data.holder_count):
         names = [upload.name for upload in workload.list_uploads() if upload.holder_index == holder_index]

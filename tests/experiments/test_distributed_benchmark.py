@@ -68,6 +68,8 @@ def test_only_complete_downloads_of_the_reference_pass(verify, workload, has_ini
             )
     iterations = verify.compute_reference(workload)
     assert verify.compare_downloads(workload, iterations, events) == []
+    with pytest.raises(ValueError, match="the reference has 1 iterations, expected 2"):
+        verify.compare_downloads(workload, iterations[:1], events)
 
     wrong_events = copy.deepcopy(events[:-1])
     wrong_events[0]["label_digests"]["part-0-1"] = "0" * 64
