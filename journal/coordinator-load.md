@@ -136,3 +136,42 @@ With one batch per group, this does not load the coordinators as a full job does
 **The set-up, decided before the run.** Starting 999 machines would take 11 minutes, which is 180 core-hours before any job. So the workers run four to a machine, on 249 machines with four cores, and the baseline on 42 of them.
 Each of three further machines has two cores, an etcd member and a coordinator. All run the wheel. `plan` of 0f6f4e4d gives 59.1 s from the seal for six groups and 58.8 s for one: 30.2 s, 4 s and 24.7 s.
 A rehearsal on seven machines first checks the commands.
+
+### The run of 996 workers
+
+The wheel of 0f6f4e4d, **one run each**, on AMD EPYC machines without AVX-512 or GFNI. All labels and centers equal the reference, and no attempt or request failed.
+`benchmarks/results/996-workers-six-groups.json` and `166-workers-six-groups-baseline.json` have the figures.
+
+| | Six groups | One group | Ratio of rates per worker |
+|---|--:|--:|--:|
+| From the seal to the last commit, s | 73.8 | 47.6 | **0.64** |
+| Plain TCP per machine, mean MB/s | 278 | 310 | 0.90 |
+| The first row over the second | | | **0.72** |
+| First pass, s: the fastest group; the slowest | 39; 45 | 30 | 0.78; 0.67 |
+| Update and transfers, s | 4.9 | 2.3 | |
+| Last pass, s: the fastest group; the slowest | 19; 24 | 15 | 0.80; 0.63 |
+| Median run of a slice, s | 16.8 | 12.2 | 0.73 |
+| Core-seconds per worker: its own; kernel and tunnel; withheld | 20.8; 16.3; 4.0 | 18.3; 10.6; 2.2 | |
+| Sent per worker, GB | 1.59 | 1.56 | |
+| Busiest coordinator in the first pass: cores; 99th percentile of its loop's delay, s | 0.59; 0.17 | 0.47; 0.01 | |
+| `job create`, s | 13.8 | 3.1 | |
+| Uploads: count; s until the last receipt | 101; 207 | 42; 28 | |
+| Median upload: s until its first progress; from its last segment to its receipt | 77; 39 | 3; 21 | |
+| From the last pass to the last download, s | 15.3 | 2.3 | |
+| `plan` for the first row, before the run | -20% | +24% | |
+
+**The target of 0.9 is missed, and my prediction of 0.90 to 0.95 was wrong.** The 26 s of difference have three parts:
+
+- **12 s: even the fastest group was slower than the group alone.** The bytes were the same, but the workers needed 14% more CPU time, and more was withheld. The machines were 56% busy, against 65%.
+  A pass has only 53 slices per group, so it lasts as long as one run's steps, and each step waits for a quorum of machines. `cluster init` spreads a host's workers over the groups, so a group depended on 166 machines instead of 42.
+  That is the probable cause, and an effect of the set-up. The run does not separate it from slower hosts or later coordinator replies.
+- **11 s: the slowest of six groups decides.** With one batch per group, no work can move to a faster group.
+- **2.6 s: the sums and the centers travel between the groups.**
+
+**Requests scale worse than passes.** Uploads were admitted at about one per 1.9 s, while the workers' machines were a third busy and their links almost idle. [The serial transactions](#what-stands-in-the-way) are the limit that the mocks predicted,
+but at 2 s per upload, not 1. The coordinators' machines were too small for a fair figure: of two cores, 1.2 were busy before any job, and 1.4 with 0.3 withheld during the uploads, of which the coordinator got 0.5.
+In its samples, handling the workers' messages had 34% and the periodic scans 22%.
+
+**The run found a bug in `cluster measure-network`.** With several workers on a host, it reported 466 MB/s per worker for the one group, whose machines sent 310 in all: it counted loopback connections.
+The six groups were measured in three successive waves, because the first group's traffic delayed the others' hops. Both are fixed. The table's rates are from the interface counters while each machine was sending,
+so 278 MB/s is of times in which a third of the machines could be idle. The true rate may be lower, and 0.72 too low.

@@ -164,6 +164,7 @@ The release rule withheld the earlier centers, as in the reference. The wiped wo
 ![Traffic, busy cores, active runs and absent workers at eight sites](full-size-table-sites.png)
 
 The limit is the counted bytes at the capped rate, plus 15 ms for each hop of the start and the updates. Rows with several phases are means.
+**A later review found that the passes' limits and the uplinks' use are 14% too high**: they count the traffic within a site too, which no cap limits. So 57% is about 50%.
 
 | Phase | Count | s | Limit, s | Last led run: 50%; 90%; last | Runs; slices | Uplinks used, % |
 |---|--:|--:|--:|---|---|--:|
