@@ -394,8 +394,8 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | partly fixed | [Drifting prices were refused as the means of other rows](bugs/drifting-prices-look-like-means.md) |
 | partly fixed | [A last record of the merchant TOTAL is refused](bugs/last-merchant-total-is-refused.md) |
 | partly fixed | [After the loss of a key, `participate` refused every new upload name](bugs/lost-key-refuses-dated-names.md) |
-| partly fixed | [A new export during a wait for free disks gave `participate` status 2](bugs/new-export-ends-wait-for-disks.md) |
-| partly fixed | [A waiting `participate` fails after its holder has replaced the upload during an outage](bugs/participate-stores-again-for-any-reason.md) |
+| fixed | [A new export during a wait for free disks gave `participate` status 2](bugs/new-export-ends-wait-for-disks.md) |
+| fixed | [A waiting `participate` fails after its holder has replaced the upload during an outage](bugs/participate-stores-again-for-any-reason.md) |
 | partly fixed | [A complete partition is refused because of other partitions of its dataset](bugs/partition-is-refused-for-other-partitions.md) |
 | fixed | [`score` failed on unchanged files whose inodes were renumbered](bugs/renumbered-inodes-fail-score.md) |
 | partly fixed | [A single record that is imputed in every feature is refused as a summary line](bugs/single-imputed-record-is-refused.md) |

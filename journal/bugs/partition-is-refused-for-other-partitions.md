@@ -10,4 +10,4 @@ State: partly fixed. Harm: false refusal.
 - **Cost:** A stale or missing part of a selected partition is not noticed.
 - **Test:** `tests/client/test_parquet_summaries.py::test_partition_is_read_whatever_happens_to_the_others` failed before the fix and passes with it.
   The reproduction scripts pass: one partition of 365 takes 1.7 s and 154 MiB.
-  A list of partitions is still refused once all others are deleted, also in the verification. `tests/known_issues/test_changing_exports.py` has an expected failure.
+  A list of partitions is still refused once all others are deleted, also in the verification. `tests/known_issues/test_exports.py` has an expected failure.

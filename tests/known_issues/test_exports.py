@@ -1,5 +1,7 @@
 """Exports that are refused because the client cannot tell them from wrong ones."""
 
+import shutil
+
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -34,3 +36,14 @@ def test_only_partition_that_still_has_files_is_read(tmp_path):
     pq.write_metadata(pa.table(FEATURES).schema, tmp_path / "_metadata", collector)
     next((tmp_path / "day=1").iterdir()).unlink()
     assert len(read_rows(tmp_path / "day=2")) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InvalidInputError, reason="journal/bugs/partition-is-refused-for-other-partitions.md"
+)
+def test_partitions_stay_readable_when_the_only_other_one_is_deleted(tmp_path):
+    table, collector = pa.table({"x": [1.0, 2.0, 4.0], "y": [3.0, 4.0, 5.0], "day": [1, 2, 3]}), []
+    pq.write_to_dataset(table, tmp_path, ["day"], metadata_collector=collector)
+    pq.write_metadata(table.drop_columns("day").schema, tmp_path / "_metadata", collector)
+    shutil.rmtree(tmp_path / "day=1")
+    assert len(read_rows([tmp_path / "day=2", tmp_path / "day=3"])) == 2

@@ -29,7 +29,9 @@ from coded_kmeans import (
     Result,
     UnavailableError,
 )
+from coded_kmeans.api.upload_requests import LOST_SHARES_REASON
 from coded_kmeans.client.connections.coordinators import UNREACHABLE_TIMEOUT_SECONDS
+from coded_kmeans.client.transfer.upload import Uploader
 from tests.cli.support import CommandRunner, assign_rows, compute_centers, wait_until
 from tests.coordinator.support import ROWS, TIMEOUT_SECONDS, start_cluster
 from tests.support.guides import ROOT
@@ -636,9 +638,10 @@ def test_numpy_strings_and_booleans_are_valid_arguments(cluster):
     assert not holder.list_uploads(job_id)
 
 
-def test_only_lost_shares_make_a_waiting_participation_store_again(cluster, monkeypatch):
+@pytest.mark.parametrize("reason", ["too few workers have stored", f"{LOST_SHARES_REASON}: an upload of holder b"])
+def test_reason_of_the_job_ends_no_participation_whose_upload_was_replaced(cluster, monkeypatch, reason):
     async def get_status_with_reason(client, job_id):
-        return msgspec.structs.replace(await get_status(client, job_id), reason="too few workers have stored")
+        return msgspec.structs.replace(await get_status(client, job_id), reason=reason)
 
     def replace_upload(status):
         if status.state == "open":
@@ -650,6 +653,43 @@ def test_only_lost_shares_make_a_waiting_participation_store_again(cluster, monk
     monkeypatch.setattr(AsyncClient, "get_status", get_status_with_reason)
     result = participate(cluster, job_id, name="rows", allow_unchanged=True, on_status=replace_upload)
     assert_result(result, job_id, ROWS["a"])
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_lost_shares_make_a_participation_repeat_only_an_upload_that_the_job_has(cluster, monkeypatch, is_repeated):
+    async def get_status_with_reason(client, job_id):
+        status = await get_status(client, job_id)
+        return msgspec.structs.replace(status, reason=LOST_SHARES_REASON) if status.withdrawal_count else status
+
+    async def record_request(uploader, upload, on_progress):
+        receipt = await store_rows(uploader, upload, on_progress)
+        withdrawal_counts.append(upload.request.withdrawal_count)
+        return receipt
+
+    def withdraw_upload(_):
+        holder.withdraw_upload(job_id, "rows")
+        if is_repeated:
+            holder.upload(job_id, ROWS["a"], name="rows")
+        monkeypatch.setattr(Uploader, "store_rows", record_request)
+
+    def advance_job(status):
+        """A further upload changes the status, so the second call follows the handling of the loss."""
+        if len(status.uploads) == 1 + is_repeated:
+            monkeypatch.setattr(Uploader, "store_rows", store_rows)
+            cluster.clients["b"].upload(job_id, NEW_ROWS, name="further")
+            monkeypatch.setattr(Uploader, "store_rows", record_request)
+        else:
+            raise InterruptedError
+
+    job_id, holder, withdrawal_counts = cluster.create_job(holders="b"), cluster.clients["a"], []
+    get_status, store_rows = AsyncClient.get_status, Uploader.store_rows
+    monkeypatch.setattr(AsyncClient, "get_status", get_status_with_reason)
+    with pytest.raises(InterruptedError):
+        participate(
+            cluster, job_id, name="rows", allow_unchanged=True, on_receipt=withdraw_upload, on_status=advance_job
+        )
+    assert withdrawal_counts == [1] * is_repeated
+    assert len(holder.list_uploads(job_id)) == is_repeated
 
 
 def test_upload_is_repeated_after_a_refusal_for_full_disks(cluster, monkeypatch):
@@ -673,3 +713,19 @@ def test_export_that_is_rewritten_during_a_wait_for_disks_is_no_input_error(clus
     monkeypatch.setattr("coded_kmeans.client.transfer.upload.Uploader.store_rows", refuse_once)
     with pytest.raises(RefusedError, match="free disk"):
         participate(cluster, job_id, path)
+
+
+def test_export_that_is_rewritten_just_before_the_disks_are_freed_is_no_input_error(cluster, tmp_path, monkeypatch):
+    async def refuse_once(*_):
+        monkeypatch.setattr(Uploader, "store_rows", store_rewritten_rows)
+        raise RefusedError("each worker of group 0 needs 24 MiB of free disk, which workers [0, 1] lack")
+
+    async def store_rewritten_rows(*arguments):
+        np.save(path, ROWS["a"][1:])
+        return await store_rows(*arguments)
+
+    np.save(path := tmp_path / "rows.npy", ROWS["a"])
+    job_id, store_rows = cluster.create_job(holders="b"), Uploader.store_rows
+    monkeypatch.setattr(Uploader, "store_rows", refuse_once)
+    with pytest.raises(RefusedError):
+        participate(cluster, job_id, path, allow_unchanged=True)

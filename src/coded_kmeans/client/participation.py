@@ -88,6 +88,8 @@ class Participation:
     """Once selected, it stays through every outage."""
     _upload: ScannedUpload | None = None
     _receipt: UploadReceipt | None = None
+    _disk_refusal: RefusedError | None = None
+    """The latest refusal for full disks. An export may be replaced during the wait that follows it."""
     _activity: str = "checking the paths"
     """Completes the message of a timeout."""
     _scans: dict[JobParameters, ScannedRows] = field(default_factory=dict)
@@ -149,7 +151,7 @@ class Participation:
         if self._receipt is None or self._upload is None:
             self._activity = f"uploading to job {self._job_id}"
             self._upload = self._upload or await self._prepare_upload(self._job_id)
-            self._receipt = await self._store_upload(self._upload)
+            self._receipt, self._disk_refusal = await self._store_upload(self._upload), None
             await run_callback(self.on_receipt, self._receipt)
         self._activity = f"waiting for the end of job {self._job_id}, which has the upload"
         await self._wait_for_success(self._upload)
@@ -366,16 +368,31 @@ class Participation:
             if isinstance(error, PermissionDeniedError):
                 raise
             status = await self.client.get_status(upload.request.job_id)
-            if status.state == "open" and isinstance(error, RefusedError) and FULL_DISKS_CAUSE in str(error):
+            if isinstance(error, RefusedError) and FULL_DISKS_CAUSE in str(error):
+                self._disk_refusal = error
+            if status.state == "open" and self._disk_refusal:
                 try:
                     await asyncio.to_thread(upload.rows.check_files)
                 except InvalidInputError:
-                    raise error from None  # Only a new command reads the new export.
-                raise UnavailableError(str(error)) from error
+                    raise self._disk_refusal from None  # Only a new command reads the new export.
+                if error is self._disk_refusal:
+                    raise UnavailableError(str(error)) from error
             uploads = await self.client.list_uploads(status.job_id)
             if status.state == "open" or await self._find_equal_upload(status.job_id, uploads):
                 raise
             _raise_closed_job_error(status, error)
+
+    async def _repeat_saved_upload(self, upload: ScannedUpload) -> None:
+        """Store the rows again if the job still has this upload, and the lost shares are its own.
+
+        The holder may have withdrawn and repeated it. The withdrawals are counted before the listing, so that a later
+        one invalidates the request.
+        """
+        status = await self.client.get_status(upload.request.job_id)
+        request = msgspec.structs.replace(upload.request, withdrawal_count=status.withdrawal_count)
+        listing = await self._get_upload_list(status.job_id)
+        if any(each.fingerprint == request.fingerprint for each in listing.uploads):
+            await self._store_upload(replace(upload, request=request))
 
     async def _wait_for_success(self, upload: ScannedUpload) -> None:
         previous_status = None
@@ -387,9 +404,8 @@ class Participation:
                     _check_not_excluded(status)
                 if has_succeeded(status):
                     return
-                # The shares may be those of another upload. The repetition stores the rows only if they are lost.
                 if status.state == "open" and LOST_SHARES_REASON in (status.reason or ""):
-                    await self._store_upload(upload)
+                    await self._repeat_saved_upload(upload)
             previous_status = status
             await asyncio.sleep(next(delays))
 
