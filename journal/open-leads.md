@@ -5,6 +5,7 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | Lead | Evidence |
 |---|---|
 | Workers that join late share one reserved incarnation. A restart between two joins might leave a stale pair key, and cost an attempt. | Read |
+| On a heavily overloaded machine, a fault test can exceed its timeout. No test reproduces it. | [Seen twice](bugs/unreliable-fault-tests.md) |
 | Correct clocks were reported as 12 to 18 s slow, on an overloaded machine. | Seen in 2 of 23 histories |
 | One history logged 21 timeouts of attempts on an overloaded machine. | Seen once |
 | Concurrent tasks of k-means++ reserve no memory. Five jobs peaked at 433 of 512 MiB. | Seen, within the budget |

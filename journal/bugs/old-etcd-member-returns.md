@@ -17,7 +17,6 @@ State: fixed. Harm: lost data.
   with a constant token, and passes. Both variants of the reproduction script and their controls pass, with etcd 3.4.23.
   `tests/cluster/test_etcd_identity.py::test_member_of_a_replaced_store_with_the_same_ids_rejoins_empty` failed without the comparison, and passes. So do both
   variants with a store that release 0.3.0 replaced, one of them from a snapshot.
-  `tests/known_issues/test_upgrade.py::test_stores_with_the_constant_token_of_earlier_releases_have_different_member_ids` is expected to fail.
 - **Since 0.5.0:** [Another design](../etcd-api-only.md) replaces the fix above. A stopped member rejoins empty whenever a quorum of the others serves. If an
   old member starts first and breaks the store, `cluster up` replaces the store, and the coordinators reconcile it.
   `tests/cluster/test_etcd_recovery.py::test_store_returns_after_a_stale_member_with_its_ids_has_started_first` and

@@ -17,8 +17,7 @@ State: fixed. Harm: lost data.
   A first attempt omitted the raise if one member answered and the others refused connections. It lost the key in 3 of 6 runs.
   A review found that the members of one directory still started together. They now start in turn too, which `test_members_of_one_directory_start_in_turn_beside_a_running_one` tests.
 - **Remainder:** The wait moves the race. In an independent, model-run test with starts 5.4 to 7.8 s apart, 6 of 40 runs lost the key, all at 6.3 to 6.7 s.
-  The raised term stays, because without it the same rollback can also stop the store. `tests/known_issues/test_etcd.py::test_quorum_with_an_earlier_disk_has_every_confirmed_key`
-  shows the loss, but not this timing.
+  The raised term stays, because without it the same rollback can also stop the store.
 - **Cost:** Of three members, one starts about 5 s later if one other runs and one with a lower index stays down. Of five, each such member adds 5 s, and each further start restarts the wait.
 - **Test:** `tests/cluster/test_etcd_term.py::test_concurrent_start_waits_for_the_election_with_the_running_member` failed before the fix, and passes.
 - **Since 0.5.0:** [Another design](../etcd-api-only.md) replaces the fix above. No term is raised, and a lost key costs nothing confirmed.

@@ -36,7 +36,6 @@ State: fixed. Harm: lost data.
 - **Test:** `tests/cluster/test_etcd_identity.py::test_member_with_entries_that_the_others_have_lost_rejoins_empty` failed before the fix, and passes. So does the reproduction script.
   In `tests/metadata/test_etcd_majority.py`, 13 tests failed before the change of the client, and pass.
   `tests/cluster/test_etcd_term.py::test_leader_of_a_lost_history_is_deposed_and_repaired` fails without the raised term, and its `overwritten` case without the second rule.
-  The three tests of `tests/known_issues/test_etcd.py` show the remainder, and are expected to fail.
 - **Since 0.5.0:** [Another design](../etcd-api-only.md) replaces the fix above. The workers hold the audit log, so the rollback loses nothing confirmed. The
   third member rejoins empty, under `--restart` without an operator, and a store that it has stopped is replaced. No clock is involved. The coordinators'
   majority reads remain. `tests/cluster/test_etcd_recovery.py::test_nothing_confirmed_is_lost_with_the_store` and
