@@ -143,3 +143,41 @@ Commit 025ad2f ran one iteration with 8 million rows per group of 166, on one-co
 ![Rate against worker count in release 0.1.0](release-0-1-scaling.svg)
 
 The left panel has one worker per machine, and its two runs have different faults. The right panel has four.
+
+## Reading speed
+
+`python benchmarks/readers.py` on a 32-core AMD EPYC, with 4 pyarrow threads and 32 float32 features:
+
+| Format | 1.5 million rows | pyarrow, streaming | pyarrow, whole table | Peak memory at 1.5 and 6 million rows |
+|---|---|---|---|---|
+| CSV | 4.74 s | 5.33 s | 3.55 s | 179 and 178 MiB |
+| Parquet | 0.87 s | 0.98 s | 1.53 s | 293 and 328 MiB |
+
+The times are CPU seconds over all threads: medians of 3 runs with `--memory-factor 4` at a load average of about 300.
+They were recorded in commit e16d596, which lacked the current checks for [totals](../docs/input-files.md#totals).
+
+## Downloads and reports
+
+Single runs against 6 local workers on a loaded 32-core AMD EPYC, with 4 features, 4 clusters and 3 iterations, as recorded in commit e813ea6:
+
+| Command | 1.5 million rows | 15 million rows |
+|---|---|---|
+| `download` | 0.9 s, 90 MiB | 1.8 s, 182 MiB |
+| `download --verify`, `.npy` | 2.0 s, 172 MiB | 6.3 s, 230 MiB |
+| `report --output-directory`, without paths | 2.7 s, 133 MiB | 3.6 s, 233 MiB |
+
+With 32 features, half of them logarithmic, and 64 clusters, the local part of `download --verify --id-column` takes
+1.9 s and 243 MiB for 1.5 million Parquet rows, and 19 to 23 s and 289 to 297 MiB for 15 million, as recorded in commit 2dd2fef.
+
+## Traffic against the prediction
+
+`python benchmarks/cost_tables.py --measure` ran `benchmark` with 50,000 rows and one iteration on 24 local workers,
+with T = S = 3 and one group unless the row says otherwise. These figures were recorded in commit d4f8d3f.
+
+| Option | Predicted kB per row-pass | Measured |
+|---|---|---|
+| `--privacy-threshold 1` | 15.1 | 14.8 |
+| `--privacy-threshold 3` | 27.0 | 26.6 |
+| `--privacy-threshold 7` | 114.9 | 112.6 |
+| `--precision-bits 8` | 17.5 | 17.2 |
+| `--group-size 12` | 111.8 | 108.5 |

@@ -9,7 +9,7 @@ new to `mpc/` check its privacy from the docstrings?
 
 ## Experiment
 
-On a branch that was not merged, the reviewer wrote a deliberately simple conversion to binary. T + 1 agreed dealers
+On a branch that was not merged, the reviewing model wrote a deliberately simple conversion to binary. T + 1 agreed dealers
 each deal a random mask in both fields, the group opens the scaled value minus the masks, and adders sum the T + 2
 words. It replaced `convert_to_binary` in the assignment pass. A second variant lets the arbiter choose the dealers,
 through its own report, decision and agreement.
@@ -33,7 +33,7 @@ passed at the first run: two edge cases of `tests/lloyd/test_coded.py` with all 
 
 ## Docstrings
 
-The author received these points, and reported them as applied. The reviewer did not read the result again.
+The author received these points, and reported them as applied. The reviewing model did not read the result again.
 
 - Wrong: "every product is computed twice" (circuit gates are not); openings as "the only operations after which
   workers know a value" (owners and kings know masked values); 2**-40 for a dealer's own check (a pad of the product

@@ -77,7 +77,7 @@ Each was checked by a model that had not written it.
 | The timeouts of the token election | As strict. Three mutations fail them. |
 | The narrowed expected failure for old snapshots | As strict. Its earlier scenario is a passing test. |
 | Three recovery tests whose set-up now writes the epoch's fences, and two that disable a second defence | Every mutation that restores one of their bugs fails them. |
-| Advice of `replace-worker` during an outage of the store, with a store timeout of 1 s instead of 10 s | The test was wrong: the client's timeout is 10 s too, so it required a message that no client could get. The reviewer added a test with 0.1, 1 and 10 s. |
+| Advice of `replace-worker` during an outage of the store, with a store timeout of 1 s instead of 10 s | The test was wrong: the client's timeout is 10 s too, so it required a message that no client could get. The reviewing model added a test with 0.1, 1 and 10 s. |
 | The expected failures of `fit-centers` and of a section's medians that became tests | As strict. The originals pass unchanged. |
 | The test of a former spare without its volume, which now disables the wait for absent spares | It still fails without its fix. |
 | The planted acknowledgement, which now also disables the check of a receipt's copies | As strict. That check had prevented the planted bug, so the test failed. By reading. |
@@ -238,7 +238,7 @@ The review found that [empty centers converged on a withheld row](fallback-cente
 Before it, two chains of eight warm starts ran on 12 worker processes, from a file and from k-means++. Each source was deleted after its copy. The chains lost the store
 before a creation, in an open job, during the start and after a commit, lost disks, and changed their holders. Every download equaled the reference.
 
-### The reviewer's own edits
+### The reviewing model's own edits
 
 A further model read b856e19, f0155d4 and 6efc252, and [checked the fix](fallback-centers.md#an-independent-check).
 

@@ -20,7 +20,7 @@ That was before the reseeding [ignored the rows of withheld clusters](fallback-c
 had 70,000 rows with isolated ones, or a dominant holder. Both versions then covered widened, empty and shrunk cells, dropped bits, projections and small offsets.
 
 On real processes with version 2, all 14 warm starts equal the new model, 3 of them at 1244745. The old model gives other centers for 4 of them,
-which is the lead's symptom. The original history was not available, so that cause is inferred.
+which is the reported symptom. The original history was not available, so that cause is inferred.
 
 ## Histories
 

@@ -60,7 +60,7 @@ The two stopped cases passed on the later 0225f37. Neither the whole set nor the
 
 ## Adapted copies
 
-The reviewer wrote them again from their descriptions, because the first ones were lost. A second model read their differences, and found that no verdict changes.
+The reviewing model wrote them again from their descriptions, because the first ones were lost. A second model read their differences, and found that no verdict changes.
 That review did not include the longer upload timeout above.
 
 | Script | Change of the set-up | On 94723cb |
@@ -75,7 +75,7 @@ An earlier copy timed the cancellation from the preceding update. It passed on 9
 
 ## The seeding from its document
 
-Two reviewers each implemented it from `docs/protocol.md` without reading the source, and compared it with the product's reference as a black box.
+Two models each implemented it from `docs/protocol.md` without reading the source, and compared it with the product's reference as a black box.
 The second also had the scripts' implementation of version 1. The document sufficed. The first found five ambiguous points, which were reworded.
 
 | Implementation | Comparison | Commit | Differences |

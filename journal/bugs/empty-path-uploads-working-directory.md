@@ -7,4 +7,4 @@ State: fixed. Harm: wrong answer.
 - **Cause:** `Path("")` is `.`.
 - **Fix:** Every command that reads rows refuses an empty path with status 2, and the Python client raises `InvalidInputError`.
 - **Cost:** None.
-- **Test:** `tests/cli/test_empty_paths.py` failed before the fix, and passes. So does the tester's script, on real processes.
+- **Test:** `tests/cli/test_empty_paths.py` failed before the fix, and passes. So does the reproduction script, on real processes.

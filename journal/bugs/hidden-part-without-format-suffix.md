@@ -7,4 +7,4 @@ State: fixed. Harm: wrong answer.
 - **Cause:** Its name selected plain CSV, as which it had no valid header.
 - **Fix:** Without a known suffix, its first bytes select the format.
 - **Cost:** None seen.
-- **Test:** `tests/client/test_incomplete_inputs.py::test_hidden_part_without_the_suffix_of_its_format_is_refused` failed before the fix, and passes. So does the tester's script, on real processes.
+- **Test:** `tests/client/test_incomplete_inputs.py::test_hidden_part_without_the_suffix_of_its_format_is_refused` failed before the fix, and passes. So does the reproduction script, on real processes.

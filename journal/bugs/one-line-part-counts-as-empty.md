@@ -7,4 +7,4 @@ State: fixed. Harm: wrong answer.
 - **Cause:** Files without rows were omitted before the column names were compared.
 - **Fix:** Such a CSV file must have the other tables' column names.
 - **Cost:** A part with only a header is also refused if that has another order of the columns, or a `#` prefix.
-- **Test:** `tests/client/test_incomplete_inputs.py::test_part_with_only_a_foreign_line_is_refused_without_feature_names` failed before the fix, and passes. So does the tester's script, on real processes.
+- **Test:** `tests/client/test_incomplete_inputs.py::test_part_with_only_a_foreign_line_is_refused_without_feature_names` failed before the fix, and passes. So does the reproduction script, on real processes.

@@ -7,4 +7,4 @@ State: fixed. Harm: wrong answer.
 - **Cause:** The search for a write's root directory stopped at a task's directory.
 - **Fix:** A file is refused if its path contains a staging directory of Hadoop, Spark or Hive.
 - **Cost:** A complete export below a name such as `_temporary/1` or `__magic_numbers` is refused too.
-- **Test:** `tests/client/test_incomplete_inputs.py::test_file_in_the_staging_directory_of_a_write_is_refused` failed before the fix, and passes. So does the tester's script, on real processes.
+- **Test:** `tests/client/test_incomplete_inputs.py::test_file_in_the_staging_directory_of_a_write_is_refused` failed before the fix, and passes. So does the reproduction script, on real processes.
