@@ -189,3 +189,14 @@ def test_compressed_file_is_read_unless_truncated(tmp_path, name, codec):
     os.truncate(tmp_path / name, (tmp_path / name).stat().st_size - 3)
     with pytest.raises(InvalidInputError, match=r"cannot read the file: .*(?i:truncated)"):
         read_rows(tmp_path / name)
+
+
+@pytest.mark.parametrize(
+    ("encoding", "names", "is_named"),
+    [("cp1252", ["Größe"], True), ("cp1252", ["size"], False), ("utf-8", ["Höhe"], False)],
+)
+def test_refusal_of_missing_columns_names_the_encoding_if_it_may_be_the_cause(tmp_path, encoding, names, is_named):
+    (path := tmp_path / "a.csv").write_text("Konto;Größe\r\na;1\r\n", encoding=encoding)
+    with pytest.raises(InvalidInputError, match="are missing") as error:
+        read_rows(path, names)
+    assert ("not UTF-8" in str(error.value)) == is_named

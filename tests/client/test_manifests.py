@@ -200,8 +200,14 @@ def test_manifest_whose_file_is_missing_is_refused(parts, pattern):
         write_manifest(path, 2)
     assert count_records(sorted(Path().glob(pattern))) == 6
     parts[1].unlink()
-    with pytest.raises(InvalidInputError, match=r"day=1/part\.csv: found 0 records, but .* declares 2"):
+    with pytest.raises(InvalidInputError, match=r"day=1/part\.csv is missing, but .* declares 2"):
         open_sources(sorted(Path().glob(pattern)))
+
+
+def test_refusal_of_a_misnamed_directory_manifest_has_the_expected_name(parts):
+    write_manifest("lake/export", 6)
+    with pytest.raises(InvalidInputError, match=r"lake/export is missing, .* is named _export\.manifest\.json"):
+        open_sources("lake")
 
 
 def test_linked_partition_belongs_to_its_export(parts):

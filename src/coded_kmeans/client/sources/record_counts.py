@@ -223,6 +223,11 @@ class ExportCheck:
         for relative_path in entries if is_directory else ():
             if not read_file_mode(export_path / relative_path):
                 raise IncompleteExportError(f"{export_path / relative_path} is missing, but {manifest_path} lists it")
+        if manifest.record_count and not read_file_mode(export_path):
+            raise IncompleteExportError(
+                f"{export_path} is missing, but {manifest_path} declares {manifest.record_count} records for it; "
+                f"a manifest inside the directory that it describes is named {DIRECTORY_MANIFEST_NAME}"
+            )
         if not (may_be_subset and manifest.has_file_counts):
             files = list(locations)
             name, advice = (_format_paths(files), _SUBSET_ADVICE) if may_be_subset else (str(export_path), "")

@@ -82,6 +82,9 @@ class TableSource(BuiltInSource):
         for name in self._available_names:
             spellings[name.casefold()].append(name)
         if missing := [name for name in names if name.casefold() not in spellings]:
+            # A CSV header has the replacement character in place of each invalid byte.
+            if not all(map(str.isascii, missing)) and any("\N{REPLACEMENT CHARACTER}" in each for each in spellings):
+                advice += "; its column names are not UTF-8, so save the file as UTF-8 CSV"
             raise InvalidInputError(f"{self.name}: columns {missing} are missing{advice}")
         matches = []
         for name in names:
