@@ -197,6 +197,16 @@ def test_unanswered_commit_is_an_unknown_outcome(service):
         service.run_client(lambda client: client.upload(JOB_ID, create_rows(10)), timeout_seconds=2)
 
 
+def test_timeout_names_a_cause_that_all_coordinators_report_once(service):
+    async def refuse_commit(role, index, request):
+        if isinstance(request, CommitUpload):
+            raise UnavailableError("common cause")
+
+    service.intercept_request = refuse_commit
+    with pytest.raises(UnavailableError, match=r"outcome is unknown: common cause$"):
+        service.run_client(lambda client: client.upload(JOB_ID, create_rows(10)), timeout_seconds=2)
+
+
 def test_refused_repetition_of_an_unanswered_change_is_an_unknown_outcome(service):
     async def lose_first_response(role, index, request):
         if not isinstance(request, ChangeJob):

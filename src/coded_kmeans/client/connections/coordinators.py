@@ -157,10 +157,8 @@ class _CoordinatorCall(Generic[R]):
             raise self._errors[self._coordinators[0]]  # Every handshake was rejected, so a retry cannot succeed.
 
     def create_timeout_error(self, timeout_seconds: float) -> UnavailableError:
-        causes = "; ".join(
-            str(self._errors.get(coordinator, f"no response from {coordinator.description}"))
-            for coordinator in self._coordinators
-        )
+        errors = (self._errors.get(each, f"no response from {each.description}") for each in self._coordinators)
+        causes = "; ".join(dict.fromkeys(map(str, errors)))
         if self.is_unreachable:
             return UnavailableError(f"no coordinator is reachable; check that the cluster is running: {causes}")
         summary = f"{type(self._request).__name__} did not complete within {timeout_seconds:g} seconds"
