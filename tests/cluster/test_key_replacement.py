@@ -15,7 +15,7 @@ from coded_kmeans.cluster import readiness
 from coded_kmeans.cluster.certificates import CertificateAuthority, load_certificates, load_key
 from coded_kmeans.cluster.directory import initialize_cluster
 from coded_kmeans.cluster.enrollment import create_requests, install_certificates, list_credentials, sign_requests
-from coded_kmeans.errors import PermissionDeniedError
+from coded_kmeans.errors import InvalidInputError, PermissionDeniedError
 from coded_kmeans.net.peer_certificates import compute_key_revocation_id
 from tests.cli.support import wait_until
 from tests.coordinator.support import start_cluster
@@ -125,3 +125,12 @@ def test_administrator_stops_using_a_coordinator_that_it_has_revoked():
         cluster.admin.add_revocations([revocation_id := compute_key_revocation_id(certificate.serial_number)])
         assert revocation_id in (cluster.directory / "profiles/admin.key.revocations-v1").read_text()
         assert cluster.admin.replace_worker(0).groups == ((4, 1, 2, 3),)
+
+
+@pytest.mark.parametrize("encoding", [None, "utf-16"])
+def test_file_without_a_readable_request_is_refused_with_that_cause(tmp_path, encoding):
+    initialize_cluster(tmp_path, worker_count=4, privacy_threshold=1, fault_threshold=1, holders=["a"])
+    request = create_requests(profile := tmp_path / "profiles/a.toml", is_new_key=False)
+    (path := tmp_path / "a.csr").write_bytes(request.decode().encode(encoding) if encoding else b"")
+    with pytest.raises(InvalidInputError, match=r"has no signing request; .* in ASCII or UTF-8"):
+        sign_requests(profile, path, tmp_path, validity_days=1)

@@ -119,6 +119,7 @@ def test_lower_threshold_needs_every_holder_also_for_retained_results(tmp_path):
         job_id, consents = cluster.finish_job(cluster.create_job()), tmp_path / "consents"
         options = "--privacy-threshold", 1, "--consent", consents
         consents.mkdir()
+        (consents / ".DS_Store").write_bytes(bytes(8))
         for profile, missing in ((cluster.directory / "profiles/b.toml", "a, b"), (cluster.holder_profile, "a")):
             with cluster.runner.start_command("cluster", "reconfigure", cluster.directory, *options) as process:
                 assert f"needs the consent of holders {missing};" in process.communicate()[1]

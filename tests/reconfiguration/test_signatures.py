@@ -117,6 +117,9 @@ def test_administrator_accepts_only_a_consent_that_a_valid_key_of_a_holder_signe
     path.write_bytes(data := create_consent(profile, cluster, 2))
     holder, consent = load_consent(path, tmp_path / "ca.crt", ())
     assert (holder, consent.allows(cluster, 2), consent.allows(cluster, 1)) == ("a", True, False)
+    for encoding in ("utf-8-sig", "utf-16"):
+        path.write_text(data.decode(), encoding, newline="\r\n")
+        assert load_consent(path, tmp_path / "ca.crt", ()) == (holder, consent)
     with pytest.raises(InvalidInputError, match="revoked key"):
         revocation_id = compute_key_revocation_id(load_certificates(profile.certificate)[0].serial_number)
         load_consent(path, tmp_path / "ca.crt", [revocation_id])

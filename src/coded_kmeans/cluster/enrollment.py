@@ -87,6 +87,10 @@ def sign_requests(target: Path, request_path: Path, authority_directory: Path, v
         requests = list(map(x509.load_pem_x509_csr, _REQUEST_PATTERN.findall(request_path.read_bytes())))
     except (OSError, ValueError) as error:
         raise InvalidInputError(f"cannot read the requests in {request_path}: {error}") from error
+    if not requests:
+        raise InvalidInputError(
+            f"{request_path} has no signing request; expected the output of `certificate request`, in ASCII or UTF-8"
+        )
     _check_subjects(request_path, [request.subject for request in requests], target, credentials)
     issued = []
     for credential, request in zip(credentials, requests, strict=True):
@@ -143,6 +147,6 @@ def _create_credential(identity: Identity, profile: Credentials, address: str | 
 
 def _check_subjects(path: Path, subjects: list[x509.Name], target: Path, credentials: list[Credential]) -> None:
     expected = [certificates.build_subject(*credential.identity) for credential in credentials]
-    if not subjects or subjects != expected:
+    if subjects != expected:
         actual_names, expected_names = ([each.rfc4514_string() for each in names] for names in (subjects, expected))
         raise InvalidInputError(f"{path} is for {actual_names}, but {target} has {expected_names}")

@@ -73,8 +73,8 @@ def reconfigure_cluster(
 
     if inventory_file and (worker_count or coordinator_count):
         raise InvalidInputError("--inventory excludes --workers and --coordinators")
-    if has_keys is False and not inventory_file:
-        raise InvalidInputError("--no-keys needs --inventory")
+    if has_keys is not None and not inventory_file:
+        raise InvalidInputError("--keys and --no-keys need --inventory")
     request = ChangeRequest(
         inventory=load_config(inventory_file, Inventory) if inventory_file else None,
         worker_count=worker_count,
@@ -85,7 +85,9 @@ def reconfigure_cluster(
         group_count=group_count,
     )
     files = ClusterFiles(directory, authority_directory or directory, has_keys)
-    consents = [each for path in consent_paths or () for each in (sorted(path.iterdir()) if path.is_dir() else [path])]
+    consents = [
+        each for path in consent_paths or () for each in (sorted(path.glob("[!.]*")) if path.is_dir() else [path])
+    ]
 
     async def change_cluster() -> int:
         with contextlib.closing(open_session(files.profile, REQUEST_TIMEOUT_SECONDS)) as session:

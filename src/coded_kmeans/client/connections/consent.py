@@ -1,6 +1,7 @@
 """A holder's signed consent to a lower privacy threshold, for its future uploads and its retained results."""
 
 import contextlib
+import json
 from collections.abc import Collection
 from pathlib import Path
 
@@ -73,10 +74,10 @@ def has_own_consent(profile: Profile, cluster: ClusterConfig, privacy_threshold:
 def load_consent(path: Path, ca_certificate: Path, revocation_ids: Collection[str]) -> tuple[str, Consent]:
     """Return the holder's name and its consent. Raise InvalidInputError unless a valid key of a holder signed it."""
     try:
-        consent = msgspec.json.decode(path.read_bytes(), type=Consent)
+        consent = msgspec.convert(json.loads(path.read_bytes()), Consent)  # Unlike msgspec, json accepts a BOM.
         certificate = x509.load_pem_x509_certificate(consent.certificate.encode())
         certificate.verify_directly_issued_by(load_certificates(ca_certificate)[0])
-    except (OSError, ValueError, TypeError, msgspec.DecodeError, InvalidSignature) as error:
+    except (OSError, ValueError, TypeError, RecursionError, msgspec.DecodeError, InvalidSignature) as error:
         raise InvalidInputError(f"{path} is not a consent of a holder of this cluster: {error}") from None
     if get_role(certificate) != "holder" or not is_signature_valid(
         certificate, consent.signature, consent.signed_content
