@@ -2,6 +2,7 @@
 
 import os
 import re
+from unittest import mock
 
 import numpy as np
 import pyarrow as pa
@@ -200,3 +201,9 @@ def test_refusal_of_missing_columns_names_the_encoding_if_it_may_be_the_cause(tm
     with pytest.raises(InvalidInputError, match="are missing") as error:
         read_rows(path, names)
     assert ("not UTF-8" in str(error.value)) == is_named
+
+
+def test_file_of_one_block_is_parsed_without_a_thread(tmp_path):
+    (path := tmp_path / "a.csv").write_text("x,y\n1.5,-2\n1000,0.1\n")
+    with mock.patch("threading.Thread.start", side_effect=AssertionError):
+        assert read_rows(path) == EXPECTED_ROWS

@@ -8,6 +8,7 @@ from collections.abc import Generator, Iterator, Sequence, Set
 from concurrent.futures import Future
 from contextlib import closing, contextmanager
 from functools import cached_property, partial
+from itertools import islice
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -177,8 +178,11 @@ class CsvSource(TableSource):
         with self._open_file() as file, ThreadPool(thread_count) as executor:
             if file.read(len(self._header_bytes)) != self._header_bytes:
                 raise InvalidInputError(f"{self.name}: the header changed while the file was being read")
-            for index, block in enumerate(self._parser.splitter.read_blocks(file)):
+            blocks = self._parser.splitter.read_blocks(file)
+            for block in islice(blocks, 1):  # For a small file, a thread would cost more than the parsing.
+                yield self._parser.parse_block(block, id_indexes)
+            for block in blocks:
                 futures.append(executor.submit(self._parser.parse_block, block, id_indexes))
-                if index == 0 or len(futures) > 2 * thread_count:
+                if len(futures) > 2 * thread_count:
                     yield futures.popleft().result()
             yield from map(Future.result, futures)
