@@ -16,6 +16,8 @@ from coded_kmeans.cluster.etcd import MemberConfig
 from coded_kmeans.cluster.preflight import _check_credential
 from coded_kmeans.cluster.reconfiguration.files import ClusterFiles
 from coded_kmeans.cluster.reconfiguration.roster import match_inventory
+from coded_kmeans.service.configuration_file import mark_retired
+from tests.cli.support import CommandRunner
 from tests.reconfiguration.support import create_host, parse_inventory
 
 NETWORK = "10.0.0"
@@ -112,3 +114,9 @@ def test_unsupported_change_and_second_command_are_refused(tmp_path):
         files.check_change(cluster, match_inventory(cluster, inventory))
     with files.lock_directory(), pytest.raises(RefusedError, match="another"), files.lock_directory():
         pass
+
+
+def test_start_of_a_bundle_without_remaining_processes_reports_its_retirement(tmp_path):
+    bundle = create_directory(tmp_path / "cluster") / "hosts" / f"{NETWORK}.3"
+    mark_retired(next(bundle.glob("workers/*")))
+    assert CommandRunner(tmp_path).run_command("cluster", "up", bundle, "--detach") == f"Cluster {bundle} is retired\n"

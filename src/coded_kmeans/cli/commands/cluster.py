@@ -160,7 +160,7 @@ def start_cluster(
         try:
             if restart:
                 cluster.begin_supervision()
-            state = "listening" if is_bundle else "ready"
+            state = ("listening" if any(cluster.get_processes().values()) else "retired") if is_bundle else "ready"
             print(f"Cluster {format_value(directory)} is {state}" + ("" if detach else "; Ctrl-C stops it"), flush=True)
             if restart:
                 _supervise_processes(cluster)
