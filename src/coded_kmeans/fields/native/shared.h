@@ -318,55 +318,7 @@ KERNEL void pack_lanes(uint8_t *output, const uint8_t *values, size_t width, siz
     }
 }
 
-#define FOR_EACH_TERM UNROLL for (size_t term = 0; term < COSET_SIZE; term++)
-
-INLINE void transform_coset(vector *output, vector terms[COSET_SIZE], const uint8_t *constants, bool is_inverse) {
-    UNROLL for (size_t level = 0; level < 4; level++) FOR_EACH_TERM {
-        size_t half = is_inverse ? 1 << level : 8 >> level;
-        if (term & half && is_inverse) terms[term] ^= terms[term - half];
-        if (term & half) terms[term - half] ^= scale_binary(terms[term], constants[term & -half]);
-        if (term & half && !is_inverse) terms[term] ^= terms[term - half];
-    }
-    FOR_EACH_TERM output[term] = terms[term];
-}
-
-/* fields/cauchy.py has the theory. `form` has `count` rows. `starts` has the index of each coset's first input. */
-KERNEL void multiply_cauchy(struct matmul_task task, const struct cauchy_form *form, size_t count, uint8_t *digests) {
-    vector inputs[256], sources[COSET_SIZE][COSET_SIZE], staged[COSET_SIZE], terms[COSET_SIZE], sums[512] = {0};
-    size_t starts[COSET_SIZE + 1] = {0}, depth = task.input_count;
-    for (size_t row = 0; row < depth; row++)
-        for (size_t coset = form->rows[row].point / COSET_SIZE; coset < COSET_SIZE; coset++) starts[coset + 1]++;
-    for (size_t offset = 0, size = task.row_size; offset < task.row_size; offset += VECTOR_SIZE, size -= VECTOR_SIZE) {
-        for (size_t coset = 0; coset < COSET_SIZE; coset++) if (starts[coset] < starts[coset + 1]) {
-            FOR_EACH_TERM staged[term] = (vector){0};
-            for (size_t row = starts[coset], end = starts[coset + 1]; row < end; row++) {
-                __builtin_prefetch(task.rows[row] + offset + 4 * CACHE_LINE_SIZE, 0, 2);
-                sums[row] ^= inputs[row] = load_vector(task.rows[row] + offset, size);
-                staged[form->rows[row].point % COSET_SIZE] = scale_binary(inputs[row], form->rows[row].factor);
-            }
-            FOR_EACH_TERM terms[term] = staged[term];
-            transform_coset(sources[coset], terms, form->constants[coset], true);
-        }
-        for (size_t row = 0, index = depth, coset = COSET_SIZE; row < task.output_count; row++, index++) {
-            size_t is_target = index < count, point = is_target ? form->rows[index].point : 0;
-            if (is_target && coset != point / COSET_SIZE) {
-                coset = point / COSET_SIZE;
-                FOR_EACH_TERM terms[term] = (vector){0};
-                for (size_t other = 0; other < COSET_SIZE; other++) if (other != coset && starts[other] < starts[other + 1])
-                    FOR_EACH_TERM terms[term] ^= scale_binary(sources[other][term], form->constants[coset ^ other][0]);
-                transform_coset(staged, terms, form->constants[coset], false);
-            }
-            vector sum = is_target ? scale_binary(staged[point % COSET_SIZE], form->rows[index].factor) : (vector){0};
-            for (size_t input = is_target ? starts[coset] : 0; input < (is_target ? starts[coset + 1] : depth); input++)
-                sum ^= scale_binary(inputs[input], task.matrix[row * depth + input]);
-            __builtin_prefetch(task.output + row * task.output_stride + offset + 4 * CACHE_LINE_SIZE, 1, 2);
-            store_vector(task.output + row * task.output_stride + offset, sum, size);
-            sums[index] ^= sum;
-        }
-    }
-    for (size_t row = 0; digests && row < depth + task.output_count; row++)
-        store_word(digests + 8 * row, compute_binary_digest((const uint8_t *)&sums[row], VECTOR_SIZE));
-}
+#include "cauchy.h"
 
 #define INSTRUCTION_SET(set_name)                                                                        \
     {                                                                                                    \
