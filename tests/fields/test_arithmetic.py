@@ -9,7 +9,14 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 from hypothesis.extra import numpy as array_strategies
 
-from coded_kmeans.fields.binary import BINARY_FIELD, CHECKSUM_GATE, MULTIPLY_GATE, XOR_GATE, update_checksums
+from coded_kmeans.fields.binary import (
+    ACCUMULATE_GATE,
+    BINARY_FIELD,
+    CHECKSUM_GATE,
+    MULTIPLY_GATE,
+    XOR_GATE,
+    update_checksums,
+)
 from coded_kmeans.fields.prime import PRIME, PRIME_FIELD, pack_lanes
 
 pytestmark = pytest.mark.usefixtures("instruction_set")
@@ -252,17 +259,18 @@ def test_apply_linear_map(images, width):
     assert_identical(BINARY_FIELD.apply_linear_map(table, values), table[values])
 
 
-@pytest.mark.parametrize("width", [0, 1, 17, 64, 191, 70_001])
+@pytest.mark.parametrize("width", [0, 1, 17, 33, 64, 65, 191, 4099, 70_001])
 @pytest.mark.parametrize("gate_count", [0, 60])
 def test_run_gates(width, gate_count):
     wires = copy_unaligned(generate_elements(BINARY_FIELD, 12, width))
     generator = np.random.default_rng(width)
     gates = generator.integers(12, size=(gate_count, 4), dtype=np.int32)
-    gates[:, 0] = generator.choice([XOR_GATE, MULTIPLY_GATE], gate_count)
+    gates[:, 0] = generator.choice([XOR_GATE, MULTIPLY_GATE, ACCUMULATE_GATE], gate_count)
     expected = wires.copy()
     for opcode, destination, left, right in gates:
-        operation = "multiply" if opcode == MULTIPLY_GATE else "add"
-        expected[destination] = compute_elementwise(BINARY_FIELD, operation, expected[left], expected[right])
+        operation = "add" if opcode == XOR_GATE else "multiply"
+        result = compute_elementwise(BINARY_FIELD, operation, expected[left], expected[right])
+        expected[destination] = result ^ expected[destination] if opcode == ACCUMULATE_GATE else result
     BINARY_FIELD.run_gates(wires, gates)
     assert_identical(wires, expected)
 

@@ -16,7 +16,7 @@ CODE = get_code(BINARY_FIELD, GroupParameters(172, 1, 3))
 POINTS = CODE.worker_points + CODE.slot_points
 
 
-@pytest.mark.parametrize("width", [0, 1, 15, 64, 97, 333])
+@pytest.mark.parametrize("width", [0, 1, 15, 64, 97, 128, 129, 333])
 def test_cauchy_form_gives_the_dense_product_and_its_digests(width):
     """Targets may be sources, have any order, and be followed by arbitrary rows."""
     assert len(POINTS) == 256

@@ -137,23 +137,29 @@ KERNEL void combine_prime_lines(struct line_task task) {
     combine_field_lines(task, (struct line_tile){0}, 8, combine_prime_vectors);
 }
 
+/* A digest starts with the partial vector. In the loop, that load's function call would spill the sums. */
 KERNEL uint64_t compute_binary_digest(const uint8_t *values, size_t size) {
-    vector sums = {0};
+    size_t whole_size = size - size % VECTOR_SIZE;
+    vector sums = load_partial(values + whole_size, size - whole_size);
     uint64_t digest = 0;
-    for (size_t offset = 0; offset < size; offset += VECTOR_SIZE) sums ^= load_vector(values + offset, size - offset);
+    UNROLL for (size_t offset = 0; offset < whole_size; offset += VECTOR_SIZE)
+        sums ^= load_vector(values + offset, VECTOR_SIZE);
     for (size_t lane = 0; lane < VECTOR_SIZE / 8; lane++) digest ^= sums[lane];
     return digest;
 }
 
-/* Every bit of a word counts, also those above the 61st. */
+/* Every bit of a word counts, also those above the 61st. `residues` wrap around. With the sums of the high halves they
+ * determine those of the low halves, for fewer than 2**32 vectors. */
 KERNEL uint64_t compute_prime_digest(const uint8_t *values, size_t size) {
-    vector sums = {0};
+    size_t whole_size = size - size % VECTOR_SIZE;
+    vector residues = load_partial(values + whole_size, size - whole_size), high_sums = residues >> 32;
     uint64_t digest = 0;
-    for (size_t offset = 0; offset < size; offset += VECTOR_SIZE) {
-        vector value = load_vector(values + offset, size - offset);
-        sums = SHIFT_PRIME(sums, 0) + SHIFT_PRIME(value, 0);
+    UNROLL for (size_t offset = 0; offset < whole_size; offset += VECTOR_SIZE) {
+        vector words = load_vector(values + offset, VECTOR_SIZE);
+        residues += words, high_sums += words >> 32;
     }
-    accumulate_words((uint8_t *)&digest, sums);
+    accumulate_words((uint8_t *)&digest, residues - (high_sums << 32));
+    accumulate_words((uint8_t *)&digest, SHIFT_PRIME(high_sums, 32));
     return digest;
 }
 
@@ -197,12 +203,34 @@ INLINE uint8_t *locate_row(uint8_t *const *matrices, size_t width, uint32_t row)
     return matrices[row / MATRIX_STRIDE] + row % MATRIX_STRIDE * width;
 }
 
-INLINE void run_gate_vector(uint32_t opcode, uint8_t *output, const uint8_t *left, const uint8_t *right, size_t size) {
-    vector first = load_vector(left, size), second = load_vector(right, size);
-    vector value = first ^ second;
-    if (opcode != XOR_GATE) value = multiply_binary(first, second);
-    if (opcode == ACCUMULATE_GATE) value ^= load_vector(output, size);
-    store_vector(output, value, size);
+/* The rows of a gate, and the operands of a later one. */
+struct gate_rows {
+    uint8_t *output;
+    const uint8_t *left, *right, *later_left, *later_right;
+};
+
+INLINE vector compute_gate_vector(uint32_t opcode, struct gate_rows rows, size_t column, size_t size) {
+    vector left = load_vector(rows.left + column, size), right = load_vector(rows.right + column, size);
+    if (opcode == XOR_GATE) return left ^ right;
+    if (opcode == MULTIPLY_GATE) return multiply_binary(left, right);
+    return multiply_binary(left, right) ^ load_vector(rows.output + column, size);
+}
+
+/* Partial loads and stores are slow without AVX-512, so the last vector overlaps the previous one instead. It is
+ * computed first, because the output may be an operand. */
+INLINE void run_gate(uint32_t opcode, struct gate_rows rows, size_t size) {
+    size_t last_size = MIN(size, VECTOR_SIZE), last_column = size - last_size;
+    vector last_value = compute_gate_vector(opcode, rows, last_column, last_size);
+    for (size_t line = 0; line < last_column; line += CACHE_LINE_SIZE) {
+        __builtin_prefetch(rows.later_left + line, 0, 2), __builtin_prefetch(rows.later_right + line, 0, 2);
+        UNROLL for (size_t offset = 0; offset < CACHE_LINE_SIZE; offset += VECTOR_SIZE) {
+            if (line + offset >= last_column) break;
+            vector value = compute_gate_vector(opcode, rows, line + offset, VECTOR_SIZE);
+            store_vector(rows.output + line + offset, value, VECTOR_SIZE);
+        }
+    }
+    __builtin_prefetch(rows.later_left + size - 1, 0, 2), __builtin_prefetch(rows.later_right + size - 1, 0, 2);
+    store_vector(rows.output + last_column, last_value, last_size);
 }
 
 /* The wires of a suspended slice have left the cache, and the hardware prefetcher cannot follow short rows. */
@@ -227,15 +255,12 @@ KERNEL void run_gates(uint8_t *const *matrices, size_t width, const struct gate 
             for (; later == gate && later_index < count; later_index++)
                 if (gates[later_index].opcode != CHECKSUM_GATE && gates[later_index].opcode != ROTATE_GATE)
                     later = gates + later_index;
-            const uint8_t *right = locate_row(matrices, width, gate->right) + offset;
-            const uint8_t *later_left = locate_row(matrices, width, later->left) + offset;
-            const uint8_t *later_right = locate_row(matrices, width, later->right) + offset;
-            size_t column = 0;
-            for (; column + VECTOR_SIZE <= size; column += VECTOR_SIZE) {
-                __builtin_prefetch(later_left + column, 0, 2), __builtin_prefetch(later_right + column, 0, 2);
-                run_gate_vector(opcode, output + column, left + column, right + column, VECTOR_SIZE);
-            }
-            if (column < size) run_gate_vector(opcode, output + column, left + column, right + column, size - column);
+            struct gate_rows rows = {output, left, locate_row(matrices, width, gate->right) + offset,
+                                     locate_row(matrices, width, later->left) + offset,
+                                     locate_row(matrices, width, later->right) + offset};
+            if (opcode == XOR_GATE) run_gate(XOR_GATE, rows, size); /* Each call is compiled for its opcode. */
+            else if (opcode == MULTIPLY_GATE) run_gate(MULTIPLY_GATE, rows, size);
+            else run_gate(ACCUMULATE_GATE, rows, size);
         }
     }
 }

@@ -34,13 +34,13 @@ INLINE vector transpose_words(vector value); /* Each word is an 8x8 bit matrix, 
 
 INLINE vector load_vector(const uint8_t *source, size_t size) {
     vector value;
-    if (size < VECTOR_SIZE) return load_partial(source, size);
+    if (__builtin_expect(size < VECTOR_SIZE, false)) return load_partial(source, size);
     memcpy(&value, source, VECTOR_SIZE);
     return value;
 }
 
 INLINE void store_vector(uint8_t *destination, vector value, size_t size) {
-    if (size < VECTOR_SIZE) store_partial(destination, value, size);
+    if (__builtin_expect(size < VECTOR_SIZE, false)) store_partial(destination, value, size);
     else memcpy(destination, &value, VECTOR_SIZE);
 }
 
