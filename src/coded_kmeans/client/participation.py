@@ -151,7 +151,7 @@ class Participation:
         if self._receipt is None or self._upload is None:
             self._activity = f"uploading to job {self._job_id}"
             self._upload = self._upload or await self._prepare_upload(self._job_id)
-            self._receipt, self._disk_refusal = await self._store_upload(self._upload), None
+            self._receipt = await self._store_upload(self._upload)
             await run_callback(self.on_receipt, self._receipt)
         self._activity = f"waiting for the end of job {self._job_id}, which has the upload"
         await self._wait_for_success(self._upload)
@@ -363,7 +363,7 @@ class Participation:
         """A closed job still answers for an upload that it has, or that it is validating."""
         try:
             async with self.uploader.session.watch_revocations():
-                return await self.uploader.store_rows(upload, self.on_progress)
+                receipt = await self.uploader.store_rows(upload, self.on_progress)
         except (InvalidInputError, RefusedError) as error:
             if isinstance(error, PermissionDeniedError):
                 raise
@@ -381,6 +381,8 @@ class Participation:
             if status.state == "open" or await self._find_equal_upload(status.job_id, uploads):
                 raise
             _raise_closed_job_error(status, error)
+        self._disk_refusal = None
+        return receipt
 
     async def _repeat_saved_upload(self, upload: ScannedUpload) -> None:
         """Store the rows again if the job still has this upload, and the lost shares are its own.
