@@ -47,7 +47,7 @@ for host in $NETWORK.{11..14}; do
 done >> inventory.toml
 sed -n 's/^operator = \\(.*\\)/[[sites]]\\nname = \\1\\nuplink_megabits_per_second = 1000/p' inventory.toml > sites.toml
 cat sites.toml >> inventory.toml
-RECONFIGURE="coded-kmeans cluster reconfigure cluster --inventory inventory.toml --timeout 900"
+RECONFIGURE="coded-kmeans cluster reconfigure cluster --inventory inventory.toml --keys --timeout 900"
 $RECONFIGURE
 for host in $NETWORK.{11..14}; do cp -r cluster/hosts/$host hosts/; coded-kmeans cluster up hosts/$host --detach; done
 $RECONFIGURE --fault-threshold 2
