@@ -1,4 +1,4 @@
-"""Valid CSV files that are refused without a manifest, because their bytes have two meanings."""
+"""CSV files that are misjudged without a manifest, because their bytes have two meanings."""
 
 import numpy as np
 import pytest
@@ -82,3 +82,10 @@ def test_timestamps_among_sentinels_are_read(tmp_path):
     generator = np.random.default_rng(0)
     rows = np.where(generator.random((4000, 3)) < 0.3, 1_767_225_600 + generator.integers(86400, size=(4000, 3)), -999)
     assert count_rows(tmp_path, [format_rows(rows, "{}")], "id,x,y,z") == 4000
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a record equals the mean too often by chance")
+def test_unlabelled_mean_of_a_single_feature_is_refused(tmp_path):
+    rows = ROWS[:, :1]
+    with pytest.raises(InvalidInputError):
+        count_rows(tmp_path, [format_rows([*rows, rows.mean(axis=0)])], "id,x")

@@ -1,4 +1,4 @@
-"""Exports that are refused because the client cannot tell them from wrong ones."""
+"""Exports that are misjudged, because a valid one and a wrong one have the same bytes."""
 
 import shutil
 
@@ -47,3 +47,12 @@ def test_partitions_stay_readable_when_the_only_other_one_is_deleted(tmp_path):
     pq.write_metadata(table.drop_columns("day").schema, tmp_path / "_metadata", collector)
     shutil.rmtree(tmp_path / "day=1")
     assert len(read_rows([tmp_path / "day=2", tmp_path / "day=3"])) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a shorter export has the same bytes")
+def test_directory_without_a_record_count_that_has_lost_a_part_is_refused(tmp_path):
+    for name in ("part-0.parquet", "part-1.parquet"):
+        pq.write_table(pa.table(FEATURES), tmp_path / name)
+    (tmp_path / "part-1.parquet").unlink()
+    with pytest.raises(InvalidInputError):
+        read_rows(tmp_path)
