@@ -77,6 +77,7 @@ Each file records one design decision: the problem, the options with their figur
 - [final-against-baseline.md](final-against-baseline.md): Their total gain over the baseline
 - [pass-steps.md](pass-steps.md): Three reductions of a pass's traffic
 - [field-kernels.md](field-kernels.md): Matrix products over both fields
+- [avx2-kernels.md](avx2-kernels.md): Fewer vector operations on processors without AVX-512
 - [local-work.md](local-work.md): One worker's computation and memory in a batch
 - [memory.md](memory.md): Page faults and the batch size
 - [memory-admission.md](memory-admission.md): Admitting attempts by their predicted bytes
