@@ -145,6 +145,7 @@ Each file records one design decision: the problem, the options with their figur
 
 ## Testing
 
+- [first-use.md](first-use.md): Release 0.5.0 from its wheel and its guides: the faults found, and the time of each command
 - [open-leads.md](open-leads.md): Suspected bugs that are neither reproduced nor refuted
 - [bugs.md](bugs.md): Every bug that release 0.4.0 addressed, with its state
 - [promise-review.md](promise-review.md): Promises and fault tests of releases 0.4.0 and 0.5.0, each compared with its predecessor
