@@ -15,7 +15,7 @@ Every download passed its verification, and no command printed a traceback. Of 4
 | Excel's default CSV encoding made the column `Größe` "missing". | The message names the encoding. Guessing one could match another column. |
 | `accounts/export.manifest.json` gave "found 0 records". | The message names the missing export and the name of a directory's manifest. |
 | A consent with a BOM was refused, and so was a directory of consents with `.DS_Store`. An empty signing request was "for []". | The first two are accepted, and the third names its cause. |
-| A timeout repeated one cause for each coordinator. `cluster up` called a retired host "listening". | Both messages are corrected. |
+| A timeout repeated one cause for each coordinator. `cluster up` called a retired host "listening", and a later change of the etcd members listed it. | The messages are corrected. |
 | The README's uplink without masks was 60 Gbit/s. `plan` printed 59.6 at commit 948914a, and now prints 44.9 for the same inventory. | The figure is corrected. |
 
 A column name that differs only by its Unicode normalization or a no-break space is still reported as missing.
@@ -37,7 +37,7 @@ The inputs are Parquet files. Each cell has the command's wall time and peak mem
 | `fit-centers`, 256 clusters | 3.3 s, 142 MiB | 20 s, 796 MiB |
 | `reference`, 256 clusters | 7.2 s, 312 MiB | 11 s, 688 MiB |
 
-With 1,000 rows, the Python client took 0.3 to 0.6 s for an upload, 0.03 s for a download and 0.1 s for its verification. An iteration took 0.28 s. No polling interval was visible in these times.
+With 1,000 rows, the Python client took 0.3 to 0.6 s for an upload, 0.03 s for a download and 0.1 s for its verification. An iteration took 0.28 s. The only fixed delay found is the 0.2 s between the polls of `wait_for_job`.
 
 | Gap | Cause | Outcome |
 |---|---|---|

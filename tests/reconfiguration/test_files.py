@@ -120,3 +120,10 @@ def test_start_of_a_bundle_without_remaining_processes_reports_its_retirement(tm
     bundle = create_directory(tmp_path / "cluster") / "hosts" / f"{NETWORK}.3"
     mark_retired(next(bundle.glob("workers/*")))
     assert CommandRunner(tmp_path).run_command("cluster", "up", bundle, "--detach") == f"Cluster {bundle} is retired\n"
+
+
+def test_change_of_the_members_does_not_list_the_host_of_a_retired_coordinator(tmp_path):
+    bundle = create_directory(tmp_path) / "hosts" / f"{NETWORK}.1"
+    shutil.rmtree(bundle / "metadata")
+    mark_retired(bundle / "coordinators" / "1")
+    assert update_directory(tmp_path)[1] == [f"{NETWORK}.{number}" for number in (0, 2, 9)]

@@ -13,6 +13,7 @@ from coded_kmeans.cluster.directory import create_host_endpoint
 from coded_kmeans.cluster.directory_writer import copy_public_file, get_addresses, update_config, write_member
 from coded_kmeans.cluster.etcd import MemberConfig
 from coded_kmeans.cluster.inventory import ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET, Host
+from coded_kmeans.service.configuration_file import RETIRED_FILE_NAME
 
 
 def order_members(directory: Path, hosts: Sequence[Host], endpoints: Sequence[str]) -> dict[str, Host]:
@@ -27,7 +28,7 @@ def order_members(directory: Path, hosts: Sequence[Host], endpoints: Sequence[st
 def write_members(
     directory: Path, hosts: Sequence[Host], issuer: CertificateAuthority | None, public_files: Sequence[Path]
 ) -> set[Path]:
-    """Make `hosts` the members, in this order. Return the bundles that have or had a member or a coordinator."""
+    """Make `hosts` the members, in this order. Return the bundles that have a coordinator, or have or had a member."""
     members, peers = (
         [create_host_endpoint(directory, host, offset) for host in hosts]
         for offset in (ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET)
@@ -51,5 +52,6 @@ def write_members(
     # Last, and the highest index at the very end: a repetition compares the inventory with that coordinator's file.
     for path in sorted(directory.glob("hosts/*/coordinators/*/config.toml"), key=lambda each: int(each.parent.name)):
         update_config(path, etcd_endpoints=list(endpoints))
-        bundles.add(path.parents[2])
+        if not path.with_name(RETIRED_FILE_NAME).exists():
+            bundles.add(path.parents[2])
     return bundles
