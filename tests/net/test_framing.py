@@ -20,6 +20,7 @@ from coded_kmeans.net.framing import FRAME_PREFIX
 from coded_kmeans.net.handshake import PREAMBLE, PREAMBLE_MAGIC, PROTOCOL_VERSION
 from coded_kmeans.net.interface import MAXIMUM_HEADER_BYTES
 from coded_kmeans.net.tls import create_ssl_context
+from tests.support.framing import encode_frame
 
 PAYLOAD_LIMIT = 5000
 EXIT_UNDER_LOAD = """
@@ -37,12 +38,6 @@ async def send_frames():
 loop = asyncio.new_event_loop()
 loop.run_until_complete(send_frames())
 """
-
-
-def encode_frame(header, payload):
-    return b"".join((FRAME_PREFIX.pack(len(header), len(payload)), header, payload))
-
-
 payloads = st.binary(max_size=40) | st.integers(4090, PAYLOAD_LIMIT).map(
     lambda size: np.random.default_rng(size).bytes(size)
 )

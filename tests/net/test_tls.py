@@ -23,11 +23,12 @@ from coded_kmeans.errors import (
 from coded_kmeans.net import connection, handshake, tls
 from coded_kmeans.net.addresses import parse_address
 from coded_kmeans.net.connection import MAXIMUM_CLIENT_PAYLOAD_BYTES
-from coded_kmeans.net.framing import FRAME_PREFIX, encode_frame
+from coded_kmeans.net.framing import FRAME_PREFIX
 from coded_kmeans.net.handshake import PREAMBLE, PREAMBLE_MAGIC, PROTOCOL_VERSION
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES, Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id, compute_key_revocation_id
 from coded_kmeans.net.tls import TlsNetwork, create_ssl_context
+from tests.support.framing import encode_frame
 
 SERVER = Identity("worker", "0")
 TCP_REPAIR = 19

@@ -47,12 +47,13 @@ from coded_kmeans.api.worker_requests import (
 from coded_kmeans.cluster.certificates import CertificateAuthority
 from coded_kmeans.errors import InvalidInputError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.lloyd.commitment import count_commitment_elements
-from coded_kmeans.net.framing import FRAME_PREFIX, encode_frame
+from coded_kmeans.net.framing import FRAME_PREFIX
 from coded_kmeans.net.interface import MAXIMUM_HEADER_BYTES, Identity
 from coded_kmeans.net.rpc import ENVELOPE, RpcClient
 from coded_kmeans.net.tls import TlsNetwork
 from tests.cli.support import wait_until
 from tests.coordinator.support import ADMIN, COORDINATOR, HOLDER_A, HOLDER_B, ROWS, WORKER, start_cluster
+from tests.support.framing import encode_frame
 
 TOKEN = "0" * 32
 UNKNOWN_JOB = "0" * 16
