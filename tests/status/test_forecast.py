@@ -56,9 +56,16 @@ def test_estimate_follows_the_bytes_if_the_uplinks_are_the_limit(uplink_factor):
     assert max(measure_errors(create_results(masked_pass_count=7), 0, costs=costs)) < 0.11
 
 
-def replay_eight_sites():
-    """Return the index of the running pass, whether a site is absent, and the error, every second of that job."""
+def replay_eight_sites(site_returns=True):
+    """Return the index of the running pass, whether a site is absent, and the error, every second of that job.
+
+    Unless `site_returns`, the iterations from 6 on repeat the durations of 3 to 5, which ran without the site.
+    """
     record = json.loads((Path(__file__).parents[2] / "benchmarks/results/150-machines-sites.json").read_text())
+    if not site_returns:
+        phases, record["site_returned_seconds_after_seal"] = record["phases"][2:-1], 10**6
+        for index in range(12, len(phases)):
+            phases[index]["seconds"] = phases[index - 6]["seconds"]
     results, now = [], record["phases"][1]["seconds"]
     for phase in record["phases"][2:-1]:
         name, index = phase["name"].split()
@@ -87,6 +94,11 @@ def test_estimate_of_a_recorded_job_is_within_15_percent_while_no_site_is_absent
     rows = [(index, error) for index, is_absent, error in replay_eight_sites() if not is_absent]
     assert {index for index, _ in rows} == {1, *range(6, 19)}
     assert max(abs(error) for _, error in rows) < 0.15
+
+
+def test_estimate_of_a_recorded_job_is_within_15_percent_from_the_pass_after_a_site_is_lost():
+    """Passes 1 and 2 use the last masks, and the site is lost during pass 1."""
+    assert max(abs(error) for index, _, error in replay_eight_sites(site_returns=False) if index > 1) < 0.15
 
 
 def test_estimate_omits_the_prologue_of_the_first_batches():

@@ -1,13 +1,15 @@
 """Predicts the remaining time of a job from its latest passes, as a pure function of its results and the time.
 
 A pass is followed by an update, and begins when the previous update ends, so no time between tasks is omitted. Passes
-differ in their traffic: the last has no totals, and stored masks may last for only some. A pass takes the time of its
-bytes on the sites' uplinks, and the rest is measured per predicted byte and frame. The median of three follows a
+differ in their traffic: the last has no totals, and stored masks may last for only some. A pass needs the time of its
+bytes on the sites' uplinks, and the workers' time, which is measured per predicted byte and frame. Concurrent runs
+overlap the two, so the pass takes their Euclidean norm (journal/site-status.md). The median of three follows a
 lasting slowdown, and ignores a single outage. Only the passes with as many absent sites as now count, if there are any.
 """
 
 import bisect
 import itertools
+import math
 import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
@@ -49,13 +51,13 @@ class _Rate(NamedTuple):
     seconds_per_work: float
 
     def predict_seconds(self, cost: PassCost) -> float:
-        return self.uplink_factor * cost.uplink_seconds + self.seconds_per_work * cost.work
+        return math.hypot(self.uplink_factor * cost.uplink_seconds, self.seconds_per_work * cost.work)
 
 
 def _measure_rate(seconds: float, cost: PassCost) -> _Rate:
-    if 0 <= seconds < cost.uplink_seconds:
+    if (seconds := max(seconds, 0.0)) < cost.uplink_seconds:
         return _Rate(seconds / cost.uplink_seconds, 0.0)
-    return _Rate(1.0, (seconds - cost.uplink_seconds) / cost.work)
+    return _Rate(1.0, math.sqrt(seconds**2 - cost.uplink_seconds**2) / cost.work)
 
 
 class _Pass(NamedTuple):
