@@ -56,8 +56,8 @@ def test_round_trips_of_a_job():
 
     counts = {}
     with start_distant_cluster() as (cluster, requests):
-        count_round_trips("first creation", 26, cluster.create_job, "")
-        count_round_trips("creation", 24, cluster.create_job, "")
+        count_round_trips("first creation", 21, cluster.create_job, "")
+        count_round_trips("creation", 20, cluster.create_job, "")
         assert len({index for index, name in requests if name == "CreateJob"}) == 1
         job_id = count_round_trips("creation with a name", 42, cluster.create_job, "", 2, name="nightly")
         count_round_trips("status", 10, cluster.get_status, "latest")

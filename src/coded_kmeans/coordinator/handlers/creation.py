@@ -192,6 +192,7 @@ async def _check_name(
     """Refuse to create `job_id` if another open job has `name`."""
     other_id = await _find_open_job_id(context, name) if name else None
     if name and confirm_name:
+        await context.view.refresh()
         await confirm_name(name, job_id)
     if other_id not in (None, job_id):
         raise RefusedError(f"job {other_id} is open and has the name {name!r}; seal or cancel it, or use another name")

@@ -49,19 +49,19 @@ class JobQueries:
         """Return None unless `request` is a JobQuery that `peer` may send. Refresh the view before the call."""
         match peer.role, request:
             case "holder" | "admin", GetJobStatus(job_id):
-                return self.describe_job(peer, await self._read_queried_job(job_id))
+                return self.describe_job(peer, await self.get_viewed_progress(job_id))
             case "holder" | "admin", FindJob() as query:
                 return await self._find_job(query)
             case "holder" | "admin", ListJobs(after):
                 return await self._list_jobs(peer, after)
             case "holder", LocateResult(job_id, iteration):
-                return self._locate_result(peer.name, await self._read_queried_job(job_id), iteration)
+                return self._locate_result(peer.name, await self.get_viewed_progress(job_id), iteration)
             case "admin", ListTasks(job_id):
                 return await self._list_tasks(job_id)
         return None
 
-    async def _read_queried_job(self, job_id: str) -> JobProgress:
-        """As `get_progress`. The refresh at a query's start already includes every transaction that preceded it."""
+    async def get_viewed_progress(self, job_id: str) -> JobProgress:
+        """As `get_progress`. The latest refresh must follow the request's start and its own transactions."""
         progress = self._context.view.jobs.get(job_id)
         if progress and not lifecycle.is_past_cutoff(self._context, progress.job):
             return await self._confirmation.get_durable_progress(progress, "if_closed")
@@ -101,7 +101,7 @@ class JobQueries:
                 job_id = (job := select_job(jobs, reference, query.action)).job_id
                 if query.action == "delete":
                     check_final_reference(reference, job, self._context.clock.has_time_passed)
-        return self._summarize_job((await self._read_queried_job(job_id)).job)
+        return self._summarize_job((await self.get_viewed_progress(job_id)).job)
 
     def _summarize_job(self, job: JobRecord) -> JobSummary:
         return JobSummary(

@@ -149,7 +149,7 @@ class RequestHandler:
                 pass
             case ChangeJob(job_id, "delete"), _:
                 await self._confirmation.confirm_change(job_id)
-            case CreateJob(job_id) | WithdrawUpload(job_id) | ChangeJob(job_id) | ExtendJob(job_id), _:
+            case WithdrawUpload(job_id) | ChangeJob(job_id) | ExtendJob(job_id), _:
                 await self._recovery.confirm_job_change(job_id)
             case ReplaceWorker(), _:
                 await self._recovery.confirm_replacement()
@@ -190,7 +190,8 @@ class RequestHandler:
                 elif creation.initial_centers_from_job:
                     await self._confirmation.check_durable_deletions()
                 await create_job(context, peer, creation, self._confirmation.confirm_name_usage)
-                return self._jobs.describe_job(peer, await self._jobs.get_progress(job_id))
+                await self._recovery.confirm_job_change(job_id)  # It precedes the status, which shares its refresh.
+                return self._jobs.describe_job(peer, await self._jobs.get_viewed_progress(job_id))
             case "admin", ChangeJob(job_id, "delete", revision=revision):
                 await lifecycle.delete_job(context, job_id, actor=peer, request_revision=revision)
                 return Done()

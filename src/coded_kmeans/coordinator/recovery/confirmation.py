@@ -109,12 +109,14 @@ class Confirmation:
         if count < quorum:
             raise self._create_error(scope, count)
         if progress:
-            await self._record_report(progress)
+            await self._record_report(progress, is_creation=not any(_get_position(progress.job)))
 
     async def confirm_name_usage(self, name: str, new_job_id: str) -> None:
-        """Confirm the changes that decide whether another open job has `name`. A deleted job's name is unknown."""
+        """Confirm the changes that decide whether another open job has `name`. Refresh the view before the call.
+
+        They include all deletions, because a deleted job's name is unknown.
+        """
         view, publisher = self._context.view, self._publisher
-        await view.refresh()
         job_ids = [job_id for job_id, each in view.jobs.items() if each.job.name == name]
         for job_id in sorted({*job_ids, *view.tombstones} - {new_job_id}):
             if publisher.count_copies(job_id, publisher.table.get_records(job_id)) < self._context.cluster.group.quorum:
@@ -274,8 +276,12 @@ class Confirmation:
         for earlier_key in [each for each in uploads if is_reported and each < key]:
             del uploads[earlier_key]
 
-    async def _record_report(self, progress: JobProgress) -> None:
-        """Store the latest state that a response may have shown, so that no coordinator shows an earlier one."""
+    async def _record_report(self, progress: JobProgress, is_creation: bool = False) -> None:
+        """Store the latest state that a response may have shown, so that no coordinator shows an earlier one.
+
+        A creation writes False under REPORTED_PREFIX at the job's revision. So with `is_creation`, the first
+        transaction needs no read.
+        """
         catalog, view, job = self._context.catalog, self._context.view, progress.job
         key, reset_count = REPORTED_PREFIX + job.job_id, view.reset_count
         while not self._is_reported(job) and job.job_id in view.jobs and view.reset_count == reset_count:
@@ -284,7 +290,7 @@ class Confirmation:
                 view.session,
                 {GENERATION_KEY: view.generation_revision, TOMBSTONE_PREFIX + job.job_id: 0},
             )
-            stored, conditions[key] = await self._read_report(job.job_id)
+            stored, conditions[key] = (False, progress.revision) if is_creation else await self._read_report(job.job_id)
             is_stored = isinstance(stored, JobRecord) and _get_position(stored) >= _get_position(job)
             # No view contains the key, so the transaction omits VERSION_KEY.
             if is_stored or await catalog.store.transact(conditions, {key: _append_checksum(encode_record(job))}):
@@ -292,4 +298,5 @@ class Confirmation:
                 if view.reset_count == reset_count:
                     self._record_uploads(progress)
                 return
+            is_creation = False
             await view.refresh()
