@@ -403,9 +403,52 @@ def test_slow_leader_that_misses_some_heartbeats_is_replaced():
     assert len(batch.steps) == 12 and batch.steps[0] < 15
 
 
+def create_site_pool(group):
+    (pool := LeaderPool()).set_sites([LeaderSite((start, start + 1)) for start in range(0, group.size, 2)])
+    return pool
+
+
+def test_lagging_leader_is_replaced_early_by_one_of_another_site():
+    """Worker 1 shares the uplink of worker 0, and is the first spare leader by position."""
+    batch = Batch(GROUPS[4], 7, create_site_pool(GROUPS[4]), step_count=200)
+    run_slow_steps(batch, [2.5] * 2 + [TICK_SECONDS] * 12)
+    assert len(batch.steps) == 8 and 1 not in batch.steps and batch.steps[0] < 6
+    assert batch.load.pool.find_slow_leaders(0, speed_limit=0) == 1
+
+
+def test_more_than_s_lagging_leaders_are_not_replaced_early():
+    group = GroupParameters(30, 2, 3, 2)
+    batch = Batch(group, 24, step_count=200)
+    advance_batches([batch], 0, 1)
+    batch.blocked_runs = set(range(group.fault_threshold + 1))
+    advance_batches([batch], 1, 40)
+    assert len(batch.steps) == 24
+
+
+def test_run_does_not_lag_by_the_time_that_all_runs_were_blocked():
+    batch = Batch(GROUPS[4], 11, create_advancing_load().pool, step_count=200)
+    advance_batches([batch], 0, 1)
+    batch.blocked_runs = {0}
+    advance_batches([batch], 1, 2)
+    advance_batches([batch], 2, 30, isolated=range(batch.group.fault_threshold + 1))
+    batch.blocked_runs.clear()
+    batch.run_until_selection(30)
+    assert len(batch.steps) == 11
+
+
+@pytest.mark.parametrize(("delay_seconds", "uses_slow_leader"), [(1.0, False), (5.0, True)])
+def test_slice_waits_briefly_for_a_delayed_worker_rather_than_use_a_slow_leader(delay_seconds, uses_slow_leader):
+    group, pool = GROUPS[4], LeaderPool()
+    pool.record_slow_leader(0, 0.0)
+    batch = Batch(group, group.quorum, pool, step_count=100)
+    advance_batches([batch], 0, delay_seconds, delayed=range(group.quorum, group.size))
+    advance_batches([batch], delay_seconds, delay_seconds + TICK_SECONDS)
+    assert len(batch.steps) == batch.slice_count and (0 in batch.steps) == uses_slow_leader
+
+
 @pytest.mark.parametrize("slice_counts", [(7,), (3, 4), (11, 10), (11, 11, 6)])
 def test_runs_of_all_lanes_spread_evenly_over_the_sites(slice_counts):
-    (pool := LeaderPool()).set_sites([LeaderSite((start, start + 1)) for start in range(0, 14, 2)])
+    pool = create_site_pool(GROUPS[4])
     batches = [Batch(GROUPS[4], count, pool, step_count=100) for count in slice_counts]
     for lane, batch in enumerate(batches):
         batch.load.lane = lane

@@ -49,6 +49,11 @@ class LeaderPool:
             for position in site.positions if site.expected_speed < 1 else ():
                 self._speeds.setdefault(position, max(site.expected_speed, MINIMUM_SPEED))
 
+    def find_site_members(self, positions: int) -> int:
+        """Return the positions that share an uplink with any of `positions`."""
+        masks = (build_bitmap(site.positions) for site in (self._sites if positions else ()))
+        return sum(mask for mask in masks if mask & positions)
+
     def list_loads(self, lane: int | None) -> list["LeaderLoad"]:
         """Return those of `lane`, or of all lanes. Each lane has its own event loop, and so its own capacity."""
         return [load for load in self.loads if lane in (None, load.lane)]

@@ -22,7 +22,8 @@ The last rule takes a timely leader's recent rate, and the mean rate of any run 
 A group is idle once under half of its peak number of leaders have runs, or at most S. In an idle group a further run
 has its leader to itself. So there the grace period, and the median time for a run that has exceeded it, are divided by
 the runs that share the earlier leader in all lanes (journal/pass-tails.md).
-The last two rules apply only if the leaders can be the cause: see `_can_judge_timely_leaders`.
+The last two rules apply only if the leaders can be the cause: see `_can_judge_timely_leaders`. Until then, a timely
+leader's run is overdue if it *lags* the batch's other runs: see `_find_lagging_runs`.
 A further run costs a busy group as much as it gains, so there it only keeps a batch from holding its memory for long,
 and of two advancing runs only the one that is ahead continues. On saturated links, all windows and timeouts grow with
 the duration of the healthy leaders' steps (journal/site-rates.md).
@@ -56,6 +57,8 @@ LATE_FACTOR = 2.0
 SLOW_SPEED = 0.8
 """The same applies to a worker whose runs have advanced at less than this fraction of the average speed."""
 SPEED_INTERVAL_SECONDS = 2.0
+ARRIVAL_TIMEOUT_SECONDS = 1.5
+"""For this long after a batch's first run, a slice waits for a timely worker's inputs rather than use a slow leader."""
 STAGGER_FRACTION = 0.25
 """Of the steps, which the median run of a large batch completes before the next large batch starts."""
 STAGGER_TIMEOUT_SECONDS = 7.5
@@ -121,6 +124,8 @@ class _Run:
     weight: float = 1.0
     """Its leader's runs in all lanes, this one included. `peak_weight` is their maximum so far."""
     peak_weight: float = 1.0
+    running_seconds: float = 0.0
+    """Its time with a timely leader, while any run of the batch advanced."""
     is_slow: bool = False
     """Whether a further run started although this one's leader was timely."""
     is_redundant: bool = False
@@ -166,6 +171,10 @@ class SliceAgreement:
         self._interval_start, self._interval_leaders = -math.inf, 0
         """Of the current measurement of speeds: its start, and the workers that have been timely since."""
         self._run_durations: list[float] = []
+        self._completion_seconds = defaultdict[int, list[float]](list)
+        """For each step, the sorted `running_seconds` at which runs have completed it."""
+        self._lagging_runs: set[int] = set()
+        self._update_time, self._first_start_time = 0.0, math.inf
         self._has_new_results, self._last_result_time = False, 0.0
 
     def record_report(self, position: int, report: SliceReport) -> None:
@@ -226,10 +235,14 @@ class SliceAgreement:
         """Record the reported progress. Cancel and return the runs of slices whose result a quorum holds."""
         if self._has_new_results:
             self._has_new_results, self._last_result_time = False, now
-        cancelled = []
+        cancelled, advancing_seconds = [], (now - self._update_time) * self._load.is_advancing
+        self._update_time = now
         for runs in self._slices:
             for run in runs:
+                run.running_seconds += advancing_seconds * (self._load.timely >> run.leader & 1)
                 if run.is_active and run.reported_step > run.history[-1][1]:
+                    for step in range(run.history[-1][1], run.reported_step):
+                        bisect.insort(self._completion_seconds[step], run.running_seconds)
                     run.history.append((now, run.reported_step))
                     self._load.takeover_time = -math.inf
                     if run.reported_step == self._step_count:
@@ -357,7 +370,7 @@ class SliceAgreement:
         return {epoch: tuple(latest_first[: group.privacy_threshold])}
 
     def _is_overdue(self, run: _Run, now: float, is_idle: bool, median_seconds: float) -> bool:
-        if not run.is_active or not self._load.live >> run.leader & 1:
+        if not run.is_active or not self._load.live >> run.leader & 1 or run.run_id in self._lagging_runs:
             return True
         short_window_seconds, long_window_seconds, stall_seconds = (
             self._timeout_factor * each for each in (IDLE_WINDOW_SECONDS, BUSY_WINDOW_SECONDS, STALL_SECONDS)
@@ -400,11 +413,29 @@ class SliceAgreement:
             return len({run.leader for run in runs}) <= fault_count
         return len({run.leader for run in runs if not run.reported_step}) <= fault_count + 1
 
+    def _find_lagging_runs(self) -> list[_Run]:
+        """Return the runs of timely leaders that are far behind the median run at a step that most have completed.
+
+        Steps differ in size, so only the same step is comparable. More than S such leaders indicate an overload.
+        """
+        runs, window_seconds = [], self._timeout_factor * BUSY_WINDOW_SECONDS
+        for run in self._runs.values():
+            durations = self._completion_seconds[run.reported_step]
+            if run.is_active and len(durations) >= FINISHED_FRACTION * len(self._slices):
+                median_seconds = durations[len(durations) // 2]
+                if run.running_seconds - median_seconds > max(BUSY_RUN_FACTOR * median_seconds, window_seconds):
+                    runs.append(run)
+        runs = [run for run in runs if self._load.timely >> run.leader & 1]
+        return runs if len({run.leader for run in runs}) <= self._group.fault_threshold else []
+
     def _list_waiting_slices(self, now: float) -> list[int]:
         is_idle = self._is_idle()
         self._judges_timely_leaders = self._can_judge_timely_leaders()
         median_seconds = statistics.median(self._run_durations or [math.inf])
+        lagging_runs = [] if self._judges_timely_leaders else self._find_lagging_runs()
+        self._lagging_runs = {run.run_id for run in lagging_runs}
         exempt_leaders = 0 if self._judges_timely_leaders else self._load.timely & self._load.live
+        exempt_leaders &= ~build_bitmap(run.leader for run in lagging_runs)
         return [
             index
             for index, runs in enumerate(self._slices)
@@ -479,20 +510,27 @@ class SliceAgreement:
         slow_leaders = (
             load.pool.find_slow_leaders(now, SLOW_SPEED) | load.pool.find_late_followers(late_limit) if waiting else 0
         )
+        # The first quorum with inputs can include slow workers, while faster leaders are about to report theirs.
+        awaits_arrivals = now < self._first_start_time + ARRIVAL_TIMEOUT_SECONDS
+        arriving = load.live & load.timely & ~self._input_locations if awaits_arrivals else 0
         load.awaited_leaders = 0
         if len(waiting) >= size / 2 and self._free_leaders and not self._runs and load.pool.has_pending_batches:
             load.awaited_leaders = load.pool.find_starting_leaders(load.lane)
         for index in () if load.awaited_leaders else waiting:
             free_leaders = {epoch: self._free_leaders[epoch] for epoch in self._list_epochs(index)}
-            candidates = leaders & functools.reduce(operator.or_, free_leaders.values(), 0)
-            candidates &= ~build_bitmap(run.leader for run in self._slices[index] if run.is_active)
-            candidates = candidates & ~slow_leaders or candidates
+            active_leaders = build_bitmap(run.leader for run in self._slices[index] if run.is_active)
+            eligible = functools.reduce(operator.or_, free_leaders.values(), 0) & ~active_leaders
+            candidates = leaders & eligible & ~slow_leaders
+            if not candidates and not (eligible & arriving & ~slow_leaders):
+                candidates = leaders & eligible
+            candidates = candidates & ~load.pool.find_site_members(active_leaders & load.timely) or candidates
             if (leader := self._choose_leader(candidates & ~reserved, weights)) is None:
                 load.awaited_leaders = candidates
                 break
             epoch = next(epoch for epoch, free in free_leaders.items() if free >> leader & 1)
             self._free_leaders[epoch] ^= 1 << leader
             run = self._runs[epoch * size + leader] = _Run(epoch * size + leader, leader, [(now, 0)])
+            self._first_start_time = min(self._first_start_time, now)
             for earlier in self._slices[index]:
                 load.takeover_time = now
                 earlier.is_slow |= bool(earlier.is_active and load.timely >> earlier.leader & 1)
