@@ -494,7 +494,7 @@ def test_damaged_report_is_neither_shown_nor_blocks_the_seal(cluster, flip):
             cluster.call("admin", "seal_job", job_id)
         status = cluster.get_status(job_id)  # The coordinator has written the record again.
         assert (status.name, status.state, status.sealed_at) == ("nightly", "paused", None)
-        cluster.load_store(save_store_with_flipped_bits(cluster, "reported/", *flip))
+        cluster.load_store(save_store_with_flipped_bits(cluster, f"reported/{job_id}", *flip))
         for method in ("seal_job", "get_status"):
             with pytest.raises(UnavailableError, match="too few workers have stored"):
                 cluster.call("admin", method, job_id)
