@@ -446,6 +446,14 @@ def test_slice_waits_briefly_for_a_delayed_worker_rather_than_use_a_slow_leader(
     assert len(batch.steps) == batch.slice_count and (0 in batch.steps) == uses_slow_leader
 
 
+def test_slow_leaders_start_the_first_runs_if_the_only_fast_worker_never_has_its_inputs():
+    group, pool = GROUPS[4], LeaderPool()
+    for position in range(1, group.size):
+        pool.record_slow_leader(position, 0.0)
+    advance_batches([batch := Batch(group, 3, pool)], 0, 5, delayed=[0])
+    assert batch.selection
+
+
 @pytest.mark.parametrize("slice_counts", [(7,), (3, 4), (11, 10), (11, 11, 6)])
 def test_runs_of_all_lanes_spread_evenly_over_the_sites(slice_counts):
     pool = create_site_pool(GROUPS[4])

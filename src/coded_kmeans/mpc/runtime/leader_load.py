@@ -51,8 +51,8 @@ class LeaderPool:
 
     def find_site_members(self, positions: int) -> int:
         """Return the positions that share an uplink with any of `positions`."""
-        masks = (build_bitmap(site.positions) for site in (self._sites if positions else ()))
-        return sum(mask for mask in masks if mask & positions)
+        bitmaps = (build_bitmap(site.positions) for site in (self._sites if positions else ()))
+        return sum(bitmap for bitmap in bitmaps if bitmap & positions)
 
     def list_loads(self, lane: int | None) -> list["LeaderLoad"]:
         """Return those of `lane`, or of all lanes. Each lane has its own event loop, and so its own capacity."""

@@ -58,7 +58,7 @@ SLOW_SPEED = 0.8
 """The same applies to a worker whose runs have advanced at less than this fraction of the average speed."""
 SPEED_INTERVAL_SECONDS = 2.0
 ARRIVAL_TIMEOUT_SECONDS = 1.5
-"""For this long after a batch's first run, a slice waits for a timely worker's inputs rather than use a slow leader."""
+"""Once a batch's runs can start, a slice waits this long for a timely worker's inputs rather than use a slow leader."""
 STAGGER_FRACTION = 0.25
 """Of the steps, which the median run of a large batch completes before the next large batch starts."""
 STAGGER_TIMEOUT_SECONDS = 7.5
@@ -174,7 +174,7 @@ class SliceAgreement:
         self._completion_seconds = defaultdict[int, list[float]](list)
         """For each step, the sorted `running_seconds` at which runs have completed it."""
         self._lagging_runs: set[int] = set()
-        self._update_time, self._first_start_time = 0.0, math.inf
+        self._update_time, self._arrival_deadline = 0.0, math.inf
         self._has_new_results, self._last_result_time = False, 0.0
 
     def record_report(self, position: int, report: SliceReport) -> None:
@@ -511,8 +511,9 @@ class SliceAgreement:
             load.pool.find_slow_leaders(now, SLOW_SPEED) | load.pool.find_late_followers(late_limit) if waiting else 0
         )
         # The first quorum with inputs can include slow workers, while faster leaders are about to report theirs.
-        awaits_arrivals = now < self._first_start_time + ARRIVAL_TIMEOUT_SECONDS
-        arriving = load.live & load.timely & ~self._input_locations if awaits_arrivals else 0
+        if waiting and self._free_leaders:
+            self._arrival_deadline = min(self._arrival_deadline, now + ARRIVAL_TIMEOUT_SECONDS)
+        arriving = load.live & load.timely & ~self._input_locations if now < self._arrival_deadline else 0
         load.awaited_leaders = 0
         if len(waiting) >= size / 2 and self._free_leaders and not self._runs and load.pool.has_pending_batches:
             load.awaited_leaders = load.pool.find_starting_leaders(load.lane)
@@ -530,7 +531,6 @@ class SliceAgreement:
             epoch = next(epoch for epoch, free in free_leaders.items() if free >> leader & 1)
             self._free_leaders[epoch] ^= 1 << leader
             run = self._runs[epoch * size + leader] = _Run(epoch * size + leader, leader, [(now, 0)])
-            self._first_start_time = min(self._first_start_time, now)
             for earlier in self._slices[index]:
                 load.takeover_time = now
                 earlier.is_slow |= bool(earlier.is_active and load.timely >> earlier.leader & 1)
