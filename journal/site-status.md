@@ -118,6 +118,30 @@ Single figures are the greatest of the pass. While the site is absent, the estim
 The +2% is partly luck: the outage that followed offset an error of about +12%. Under the frames' price alone, the first pass would have predicted the later ones 8% too short, against 20% too long,
 but it would misjudge full uplinks by the whole difference of the two ratios. No new run on separate machines has checked the change.
 
+### The uplinks' and the workers' times overlap
+
+That conversion added the two times, although concurrent runs overlap them. So it understated the workers' time of a pass with masks, and then added four times as many seconds on the uplinks.
+
+| A pass without masks, predicted from one with masks, in s | All sites | A site down |
+|---|--:|--:|
+| Measured, after 38 and 61 s with masks | 58 | 78 |
+| The sum | 69 | 101 |
+| **The Euclidean norm** | 58 | 88 |
+| The cube root of the cubes, as in `plan` | 55 | 86 |
+| The maximum | 53 | 85 |
+
+All agree where the uplinks are full or unlisted. I chose the norm nearest to the sum, because the others fall further short where the uplinks are the limit without being full. **It was chosen on this one record.**
+
+| Error in the replay, % | Pass 1, before the loss | 1, after it | 2 | 3 | 4 and 5 | 6 to 18 |
+|---|--:|--:|--:|--:|--:|--:|
+| As recorded: the sum | +2 | +2 to +40 | +48 to +56 | +24 to +60 | +24 to +36 | -4 to +15 |
+| The norm | -11 | -11 to +24 | +32 to +39 | +24 to +42 | +24 to +36 | -4 to +6 |
+| If the site had stayed away: the sum | -17 | -17 to +13 | +19 to +25 | -2 to +26 | -3 to +2 | -4 to +3 |
+| The norm | -28 | -28 to 0 | +7 to +11 | -2 to +12 | -3 to +2 | -4 to +3 |
+
+The last two rows repeat the measured iterations 3 to 5 until the end. The site's return shortened the rest of the job by a quarter, and until then both histories are the same.
+So no estimate is within 15% of both, with more than a point of margin. This one assumes that the site stays away, which is the case that can miss the window, and is within 12% of it from the pass after the loss.
+
 A first version extrapolated a running update without limit. A job that paused in the first update that a restarted coordinator saw was then predicted to need 8 hours for 500 iterations of 0.3 s.
 
 ## `cluster check`, tried as an operator
