@@ -2,7 +2,7 @@
 
 ## Problem
 
-[At full size](full-size-table.md#findings) a row cost 213 core-µs with stored masks, and the target needs about 140. Earlier rounds had looked for the difference in the interpreter and the transport,
+[At full size](full-size-table.md#findings) a row cost 213 core-µs with stored masks, and the target needs about 140. Earlier work had looked for the difference in the interpreter and the transport,
 mostly on processors with GFNI and IFMA. But all 252 machines of a later cluster had only AVX2, and a step waits for the slowest member of its quorum.
 
 `perf` profiles of `benchmarks/loopback_worker.py --engines 1`, on an Intel Xeon (model 207) at a load average near 100. The instruction set was selected for the kernels only, so OpenSSL and numpy used AVX-512 in all columns.
@@ -72,6 +72,17 @@ The benchmark checks its messages, but has no meaningful result to verify.
 Earlier pairs separate two groups of changes. The products and the pads gained 7.7 and 8.4% with masks, and 5.8% without. The Cauchy product, the gates' last vector and the digests then gained 0.6 and 3.2%, and 2.9%.
 **With AVX-512 neither group gained anything**: 698 against 700, and 616 against 618.
 
+**An otherwise idle AMD EPYC without GFNI showed a smaller gain.** The versions alternated three times, the old one first. Each run had six loopback workers with four engines, on separate cores.
+The table has those with glibc's default settings. The first old run waited for the host's CPUs. The machine also became faster from run to run, which favors the new version.
+
+| Core-ns per row | Before | After | Gain |
+|---|---|---|---|
+| With masks, mean of two workers | 875; 778; 748 | 804; 736; 732 | 8; 5; 2% |
+| Their preparation | 1,529; 1,320; 1,190 | 1,227; 1,220; 1,068 | 20; 8; 10% |
+| Without masks, one worker | 1,845; 1,518; 1,407 | 1,549; 1,393; 1,368 | 16; 8; 3% |
+
+With masks, that gain is no larger than the drift. **So these changes do not close the gap to the target.** Their effect on separate machines is not measured by itself.
+
 Peak memory is unchanged. The kernels' tests passed with AddressSanitizer and UndefinedBehaviorSanitizer, for all three instruction sets. Only GCC 12 has compiled them.
 
 ## What failed, or was not built
@@ -83,6 +94,7 @@ Peak memory is unchanged. The kernels' tests passed with AddressSanitizer and Un
 | Prefetching its inputs into L1, or while it writes the outputs | 0.87 to 0.99. I had taken it to be limited by memory, but it is nearly as slow on rows in the cache. |
 | Building the pads' tables from 16 dealers at a time | 109 against 123 ms in GF(2^8), and 16 against 12 in F_p |
 | Removing OpenSSL's copies | Not built. A timed `memcpy` gave 2.3% of the CPU time for the copy into a new frame, 1.1% for that from the sender, and 1.4% for the two of ciphertext. The first two are mostly cache misses, which the cipher would inherit. |
-| Releasing only a part of the free heap | Not built. Three engines at 80% of their budget released 2 to 4 GB about every 5 s, and the kernel's share rose by 4 points. That run already peaked 0.6% above its budget, and a fuller heap would do so more often. |
+| Copies without `rep movsb`, on the AMD EPYC without GFNI | No gain beside the default, in the runs above: 807; 742; 733 with masks, against 804; 736; 732. |
+| Releasing only a part of the free heap | Not built. Three engines at 80% of their budget released 2 to 4 GB every 3 to 12 s, and the kernel's share rose by 4 points. That run already peaked 0.6% above its budget, and a fuller heap would do so more often. |
 | Passing objects to engines without TLS | Not built. The worker process had 4% of a pass with masks. |
 | Cheaper hops in k-means++ | One task of rounds took 3.6 core-s on each of 80 local workers: 43% in the interpreter and numpy, and 16% in the kernels with AVX-512. Building its program was 9% of the samples with the GIL. No other part stood out. |
