@@ -25,6 +25,7 @@ from coded_kmeans.coordinator.handlers import uploads
 from coded_kmeans.coordinator.handlers.requests import RequestHandler
 from coded_kmeans.coordinator.maintenance import validation
 from coded_kmeans.coordinator.maintenance.jobs import JobMaintenance
+from coded_kmeans.coordinator.masks import next_jobs
 from coded_kmeans.coordinator.scheduling import group_memory
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.service import Coordinator
@@ -196,11 +197,19 @@ def record_attempt_kinds(set_attribute):
         task = attempt.plan.task
         mask_format = getattr(task, "mask_format", None)
         masks = f" with {'leader' if mask_format.serves_one_leader else 'value'} masks" if mask_format else ""
-        record_fault_event(f"worker attempts of {type(task).__name__}{masks}{' in an engine' * is_engine_process()}")
+        if any(not name.startswith(attempt.plan.job_id) for name in getattr(task, "masks", ())):
+            masks += " of the previous job"
+        process = f" in the engine of lane {attempt.plan.lane}" * is_engine_process()
+        record_fault_event(f"worker attempts of {type(task).__name__}{masks}{process}")
 
 
 def speculate_on_small_uploads(set_attribute):
     set_attribute(speculation, "MINIMUM_SCORE_COUNT", 1)
+
+
+def prepare_next_jobs(set_attribute):
+    """Prepare the leader masks of every recurring job when its predecessor succeeds, however little time they need."""
+    set_attribute(next_jobs, "OPEN_TIME_FRACTION", 0)
 
 
 def replay_frames(set_attribute):
@@ -476,6 +485,7 @@ PATCHES = {
         use_engines,
         record_attempt_kinds,
         speculate_on_small_uploads,
+        prepare_next_jobs,
         replay_frames,
         use_many_slices,
         stop_in_role,

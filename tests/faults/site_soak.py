@@ -40,14 +40,15 @@ HOST_COUNT = 2
 FAULT_THRESHOLD = HOST_COUNT + 1
 UPLINK_MEGABITS_PER_SECOND = 400
 SLOW_UPLINK_MEGABITS_PER_SECOND = 10
-PATCHES = ("use_engines", "speculate_on_small_uploads", "record_mask_uses", "record_attempt_kinds")
+PATCHES = ("use_engines", "speculate_on_small_uploads", "prepare_next_jobs", "record_mask_uses", "record_attempt_kinds")
 JOB_KINDS = ("k-means++", "warm", "speculation", "warm", "file", "warm")
 OUTCOME_NAMES = ["first", "second", "third"]
+JOB_GAP_SECONDS = (0, 3, 10)
 HOLD_SECONDS = (0.5, 2, 4, 7, 12, 25)
 
 
 class SiteWorkload(Workload):
-    """Jobs take turns through JOB_KINDS. A warm start has the shape of the previous job, if that has succeeded."""
+    """Jobs take turns through JOB_KINDS. A warm start has the name and shape of the previous job, if that succeeded."""
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
@@ -62,14 +63,25 @@ class SiteWorkload(Workload):
         outcomes = [rows[:, :1] * rows[:, -1:] > 8 * index for index in range(len(arguments.get("outcome_names", ())))]
         return np.hstack([rows * scales, *outcomes])
 
+    def _list_job_holders(self, job_index):
+        """The last holder misses some jobs, so a later warm start has a holder that its source lacked."""
+        return self._holders[: -1 if self._create_generator(job_index, "holders").random() < 0.25 else None]
+
+    def _cancel_unknown_jobs(self, admin):
+        """A creation with an unknown outcome may have left an open job, which blocks its name and a reconfiguration."""
+        for each in admin.list_jobs():
+            if each.state == "open" and each.job_id not in self._job_ids:
+                self._retry_while_unknown(self._change_job, "cancel_job", each.job_id)
+
     def _draw_arguments(self, kind, generator):
         if kind == "warm" and self._source:
-            shape_keys = ("feature_names", "lower_bounds", "upper_bounds", "precision_bits", "cluster_count")
+            shape_keys = ("name", "feature_names", "lower_bounds", "upper_bounds", "precision_bits", "cluster_count")
             arguments = {key: self._source.arguments[key] for key in shape_keys}
             arguments["cluster_count"] += generator.choice([0, 0, 1, 2])
             return arguments | {"initial_centers_from_job": self._source.response["job_id"]}
         bounds = [BOUNDS[1] / generator.choice([1, 2, 16, 16, 1024]) for _ in range(generator.randint(2, 8))]
         arguments = {
+            "name": f"chain-{generator.getrandbits(32)}",
             "feature_names": [f"feature_{index}" for index in range(len(bounds))],
             "lower_bounds": [-bound for bound in bounds],
             "upper_bounds": bounds,
@@ -98,15 +110,18 @@ class SiteWorkload(Workload):
         job = self._retry_while_unknown(
             self._create_job, arguments, cutoff_delay_seconds if kind == "speculation" else None
         )
+        if job.outcome == "ok":
+            self._job_ids.append(job_id := job.response["job_id"])
+        self._retry_while_unknown(self._call_client, ADMIN, "list_jobs", None, {}, self._cancel_unknown_jobs)
         if job.outcome != "ok":
             time.sleep(POLL_SECONDS)
             return
-        self._job_ids.append(job_id := job.response["job_id"])
         if kind != "speculation" and "expected_row_count" in arguments:
             self._wait_for_masks(job_id)
-        self._complete_job(job, job_index)
+        self._run_holders(job, job_index)
         status = self._retry_while_unknown(self._get_status, ADMIN, job_id).response
         self._source = job if status and status["state"] == "succeeded" else None
+        self._stop_requested.wait(generator.choice(JOB_GAP_SECONDS))
 
 
 class SiteFaultRun(FaultRun):
@@ -146,15 +161,27 @@ class SiteFaultRun(FaultRun):
         self._unrepaired_hosts = hosts
 
     @contextmanager
+    def stop_hosts(self, hosts):
+        for host in hosts:
+            LocalCluster(self.cluster.get_bundle(host)).stop()
+        yield
+        self.cluster.start_hosts(hosts)
+
+    @contextmanager
     def signal_host_engines(self, hosts, signal_number):
-        for engine in (each for worker in self._list_handles(hosts, ["workers"]) for each in worker.children()):
+        """Signal one or more engines of each worker. Those that their worker has not replaced resume at the end."""
+        engines = []
+        for children in filter(None, (each.children() for each in self._list_handles(hosts, ["workers"]))):
+            engines += self.generator.sample(children, self.generator.randint(1, len(children)))
+        for engine in engines:
             with suppress(psutil.NoSuchProcess):
                 engine.send_signal(signal_number)
                 self.recorder.record_event("counts", counts={f"engines with {signal_number.name}": 1})
         yield
+        signal_process_trees(psutil.Process.resume, engines)
 
     def kill_engines(self, hosts):
-        return self.signal_host_engines(hosts, signal.SIGKILL)
+        return self.signal_host_engines(hosts, self.generator.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM]))
 
     def pause_engines(self, hosts):
         return self.signal_host_engines(hosts, signal.SIGSTOP)
@@ -168,7 +195,7 @@ class SiteFaultRun(FaultRun):
     @contextmanager
     def partition_site(self, hosts):
         """The site loses some of the others, which may include that of the clients."""
-        others = [index for index in (*SITE_INDEXES, CLIENT_SITE_INDEX) if index != hosts[0][0]]
+        others = [index for index in self.cluster.network.sites if index != hosts[0][0]]
         self.cluster.network.partition_sites([hosts[0][0]], self.generator.sample(others, self.generator.randint(1, 3)))
         yield
         self.cluster.network.heal_network()
@@ -216,7 +243,7 @@ class SiteFaultRun(FaultRun):
         site_hosts, other_hosts = (
             [each for each in self.cluster.hosts if each[0] == index] for index in (site_index, other_index)
         )
-        host_faults = [self.pause_hosts, self.kill_hosts, self.kill_engines, self.pause_engines]
+        host_faults = [self.pause_hosts, self.kill_hosts, self.stop_hosts, self.kill_engines, self.pause_engines]
         site_fault = choose(
             [*host_faults, self.wipe_hosts, self.isolate_site, self.isolate_site, self.partition_site, self.slow_site]
         )
@@ -255,7 +282,7 @@ def enter_client_network(network, monkeypatch):
             raise OSError(ctypes.get_errno(), "setns failed")
 
 
-def run_history(cluster, recorder, arguments):
+def run_history(run, arguments):
     options = WorkloadOptions(
         arguments.seed,
         arguments.rows,
@@ -264,9 +291,10 @@ def run_history(cluster, recorder, arguments):
         cutoff_delay_range_seconds=(25, 45),
         release_sizes=(None, 1, arguments.rows),
         preparation_seconds=45,
+        participates=arguments.participate,
     )
-    workload = SiteWorkload(cluster.network.directory / "cluster/profiles", recorder, options)
-    run, deadline = SiteFaultRun(cluster, recorder, arguments.seed), time.monotonic() + arguments.seconds
+    workload = SiteWorkload(run.cluster.network.directory / "cluster/profiles", run.recorder, options)
+    deadline = time.monotonic() + arguments.seconds
     with ThreadPoolExecutor(1) as executor:
         run.workload_future = executor.submit(workload.run_clients)
         try:
@@ -279,40 +307,59 @@ def run_history(cluster, recorder, arguments):
     run.workload_future.result()
 
 
-def run_command():
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+def create_parser(description):
+    parser = argparse.ArgumentParser(description=description.splitlines()[0])
     parser.add_argument("--output-directory", type=Path, required=True, help="it keeps the history and the logs")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=600, help="no fault starts after this time")
-    parser.add_argument("--groups", type=int, default=1, help="of 12 workers; each needs about 2 cores")
     parser.add_argument("--rows", type=int, default=4000, help="of the largest upload")
     parser.add_argument("--worker-memory", type=int, default=8, help="in MiB; it limits the batch size")
     parser.add_argument("--round-trip", type=float, default=4, help="in milliseconds")
-    arguments = parser.parse_args()
-    (directory := arguments.output_directory.resolve()).mkdir(parents=True)
-    sites = dict.fromkeys(SITE_INDEXES, SiteSpec(HOST_COUNT, arguments.round_trip, UPLINK_MEGABITS_PER_SECOND))
-    addresses = [(index, number) for index in SITE_INDEXES for number in range(1, HOST_COUNT + 1)]
-    hosts = {host: create_host(host, workers=arguments.groups) for host in addresses}
-    site_tables = [
-        {"name": f"site-{index}", "uplink_megabits_per_second": UPLINK_MEGABITS_PER_SECOND} for index in sites
-    ]
-    init_options = ["--privacy-threshold", 2, "--fault-threshold", FAULT_THRESHOLD, "--group-size", len(hosts)]
-    init_options += ["--worker-memory", arguments.worker_memory]
-    with pytest.MonkeyPatch.context() as monkeypatch, closing(Recorder(directory / "history.jsonl")) as recorder:
-        install_patches(monkeypatch, PATCHES)
-        with start_site_cluster(directory, sites, hosts, *init_options, inventory={"sites": site_tables}) as cluster:
-            cluster.wait_until_ready(TIMEOUT_SECONDS)
-            enter_client_network(cluster.network, monkeypatch)
-            run_history(cluster, recorder, arguments)
-        for bundle in directory.glob("cluster/hosts/*"):
-            recorder.record_event("counts", counts=count_logged_events(bundle, FAULT_LOG_FILE_NAME))
-            for attempt_id, *names in map(str.split, count_logged_events(bundle, MASK_LOG_FILE_NAME)):
-                recorder.record_event("mask_use", attempt_id=attempt_id, names=names)
+    parser.add_argument("--engines", type=int, default=2, help="of each worker")
+    parser.add_argument("--value-masks", action="store_true", help="omit the uplinks, which give leader masks")
+    parser.add_argument("--participate", action="store_true", help="let a holder run `participate` on every job")
+    return parser
+
+
+def list_site_tables(site_indexes, arguments):
+    uplink = {} if arguments.value_masks else {"uplink_megabits_per_second": UPLINK_MEGABITS_PER_SECOND}
+    return [{"name": f"site-{index}", **uplink} for index in site_indexes]
+
+
+def record_logged_events(recorder, bundle):
+    recorder.record_event("counts", counts=count_logged_events(bundle, FAULT_LOG_FILE_NAME))
+    for attempt_id, *names in map(str.split, count_logged_events(bundle, MASK_LOG_FILE_NAME)):
+        recorder.record_event("mask_use", attempt_id=attempt_id, names=names)
+
+
+def exit_with_verdict(directory):
     report = check_history(directory / "history.jsonl")
     print(report.format_text())
     for path in directory.glob("cluster/hosts/*/workers/*/data") if report.is_valid else ():
         shutil.rmtree(path)
     sys.exit(not report.is_valid)
+
+
+def run_command():
+    parser = create_parser(__doc__)
+    parser.add_argument("--groups", type=int, default=1, help="of 12 workers; each needs about 2 cores")
+    arguments = parser.parse_args()
+    (directory := arguments.output_directory.resolve()).mkdir(parents=True)
+    sites = dict.fromkeys(SITE_INDEXES, SiteSpec(HOST_COUNT, arguments.round_trip, UPLINK_MEGABITS_PER_SECOND))
+    addresses = [(index, number) for index in SITE_INDEXES for number in range(1, HOST_COUNT + 1)]
+    hosts = {host: create_host(host, workers=arguments.groups) for host in addresses}
+    options = {"inventory": {"sites": list_site_tables(sites, arguments)}, "engine_count": arguments.engines}
+    init_options = ["--privacy-threshold", 2, "--fault-threshold", FAULT_THRESHOLD, "--group-size", len(hosts)]
+    init_options += ["--worker-memory", arguments.worker_memory]
+    with pytest.MonkeyPatch.context() as monkeypatch, closing(Recorder(directory / "history.jsonl")) as recorder:
+        install_patches(monkeypatch, PATCHES)
+        with start_site_cluster(directory, sites, hosts, *init_options, **options) as cluster:
+            cluster.wait_until_ready(TIMEOUT_SECONDS)
+            enter_client_network(cluster.network, monkeypatch)
+            run_history(SiteFaultRun(cluster, recorder, arguments.seed), arguments)
+        for bundle in directory.glob("cluster/hosts/*"):
+            record_logged_events(recorder, bundle)
+    exit_with_verdict(directory)
 
 
 if __name__ == "__main__":

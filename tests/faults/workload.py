@@ -151,7 +151,7 @@ class Workload:
     def _create_job(self, arguments, cutoff_delay_seconds):
         cutoff = cutoff_delay_seconds and time.time() + cutoff_delay_seconds
         name = f"night-{time.time_ns()}" if self._options.participates else None
-        job = JobSpec.create(**arguments, name=name, cutoff=cutoff and datetime.fromtimestamp(cutoff, UTC))
+        job = JobSpec.create(**{"name": name} | arguments, cutoff=cutoff and datetime.fromtimestamp(cutoff, UTC))
         recorded = {**arguments, "cutoff": cutoff}
         return self._call_client(ADMIN, "create_job", None, recorded, lambda api: {"job_id": api.create_job(job)})
 
@@ -219,13 +219,18 @@ class Workload:
         job_id = job.response["job_id"]
         self._job_ids.append(job_id)
         self._wait_for_masks(job_id)
+        self._run_holders(job, job_index)
+
+    def _run_holders(self, job, job_index):
         functions = [self._complete_job, self._participate_in_job][: 1 + self._options.participates]
         run_concurrently(lambda function: function(job, job_index), functions)
 
     def _participate_in_job(self, job, job_index):
         """Record each call as an upload, and its end as a download. A call that times out is repeated."""
         generator = self._create_generator(job_index, "participation")
-        upload = self._create_upload(job, generator.choice(self._holders), "participation", generator)
+        upload = self._create_upload(
+            job, generator.choice(self._list_job_holders(job_index)), "participation", generator
+        )
         if not (status := self._retry_while_unknown(self._get_status, ADMIN, upload.job_id).response):
             return
         reference = f"{status['name']}@{datetime.fromtimestamp(status['cutoff'] or status['created_at'], UTC).date()}"
@@ -252,12 +257,15 @@ class Workload:
             arguments = {"iteration": self._options.iteration_count}
             self._recorder.record_operation(upload.holder, "download", upload.job_id, arguments, completion.copy)
 
+    def _list_job_holders(self, job_index):
+        return self._holders
+
     def _complete_job(self, job, job_index):
-        job_id = job.response["job_id"]
-        with ThreadPoolExecutor(len(self._holders)) as executor, ThreadPoolExecutor(1) as invalid_executor:
-            remaining = executor.map(lambda holder: self._withdraw_early(job, job_index, holder), self._holders)
+        job_id, holders = job.response["job_id"], self._list_job_holders(job_index)
+        with ThreadPoolExecutor(len(holders)) as executor, ThreadPoolExecutor(1) as invalid_executor:
+            remaining = executor.map(lambda holder: self._withdraw_early(job, job_index, holder), holders)
             invalid_upload = invalid_executor.submit(self._upload_invalid_shares, job, job_index)
-            uploads_by_holder = run_concurrently(lambda each: self._upload_early(job, job_index, each), self._holders)
+            uploads_by_holder = run_concurrently(lambda each: self._upload_early(job, job_index, each), holders)
             withdrawable_uploads = list(filter(None, remaining))
         invalid_upload.result()
         self._race_closing(job, job_index, withdrawable_uploads)
@@ -322,7 +330,7 @@ class Workload:
 
         with ThreadPoolExecutor(len(self._holders)) as executor:
             withdrawals = executor.map(withdraw, withdrawable_uploads)
-            run_concurrently(run_client, self._profiles)
+            run_concurrently(run_client, sorted([ADMIN, *self._list_job_holders(job_index)]))
             list(withdrawals)
 
     def _withdraw_early(self, job, job_index, holder):
