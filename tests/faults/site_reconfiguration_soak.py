@@ -33,7 +33,6 @@ from tests.faults.site_soak import (
     create_parser,
     enter_client_network,
     exit_with_verdict,
-    is_alive,
     list_site_tables,
     record_logged_events,
     run_history,
@@ -69,7 +68,7 @@ TARGETS = (Target(5, 2, 2, 9), Target(4, 2, 2, 8), Target(5, 2, 2, 10), Target(6
 
 
 class SiteReconfigurationRun(SiteFaultRun):
-    """One host at a time has a fault. `cluster.hosts` has the hosts that run a bundle."""
+    """One host at a time has a fault, beside a leaving one that is lost. `cluster.hosts` has those that run."""
 
     def __init__(self, network, recorder, arguments):
         super().__init__(SiteCluster(network, {}, DEFAULT_PROGRAM), recorder, arguments.seed)
@@ -155,25 +154,48 @@ class SiteReconfigurationRun(SiteFaultRun):
     @contextmanager
     def lose_store(self, _):
         hosts = [host for host in self.cluster.hosts if any(self.cluster.get_bundle(host).glob("metadata/*/data"))]
-        for handle in (handles := self._list_handles(hosts, ["metadata"])):
-            handle.kill()
-        wait_until(lambda: not any(map(is_alive, handles)), TIMEOUT_SECONDS)
+        self._kill_handles(self._list_handles(hosts, ["metadata"]))
         for host in hosts:
             for path in list(self.cluster.get_bundle(host).glob("metadata/*/data")):
                 shutil.rmtree(path)
         yield
         self.cluster.start_hosts(hosts)
 
-    def _inject_faults(self, is_finished):
-        """At most one host is wiped, because only the end of the change shows that its shares are repaired."""
+    def _prepare_metadata_command(self, action):
+        """Return a function that runs `action` beside a coordinator that runs now, and returns whether it succeeded."""
+        host, index = next(
+            (host, each.index)
+            for host in sorted(self.cluster.hosts, key=lambda each: each not in self._coordinator_hosts)
+            for each in LocalCluster(self.cluster.get_bundle(host)).get_processes()["coordinators"]
+        )
+        path = self.cluster.get_bundle(host) / f"coordinators/{index}/config.toml"
+
+        def run_metadata_command():
+            result = self.cluster.run_on_host(host, "metadata", action, "snapshot", "--config", path)
+            self.recorder.record_event("command", text=f"metadata {action}: {result.stderr}")
+            return not result.returncode
+
+        return run_metadata_command
+
+    @contextmanager
+    def restore_snapshot(self, _):
+        restore, hosts = self._prepare_metadata_command("restore"), list(self.cluster.hosts)
+        self._kill_handles(self._list_handles(hosts, ["coordinators"]))
+        wait_until(restore, TIMEOUT_SECONDS)
+        yield
+        self.cluster.start_hosts(hosts)
+
+    def _inject_faults(self, is_finished, has_lost_host):
+        """At most one host loses its disks, because only the end of the change shows that its shares are repaired."""
         faults = [self.pause_hosts, self.kill_hosts, self.stop_hosts, self.kill_engines, self.pause_engines]
-        faults += [self.wipe_hosts, self.isolate_site, self.partition_site, self.slow_site, self.lose_store]
+        single_faults = [self.lose_store, self.restore_snapshot, *[self.wipe_hosts] * (not has_lost_host)]
+        faults += [self.isolate_site, self.partition_site, self.slow_site, *single_faults]
         while True:
             self._has_signed.clear()
             self._has_signed.wait(self.generator.uniform(2, 20))
             if is_finished.wait(self.generator.uniform(0, 1)):
                 return
-            if (inject_fault := self.generator.choice(faults)) in (self.wipe_hosts, self.lose_store):
+            if (inject_fault := self.generator.choice(faults)) in single_faults:
                 faults.remove(inject_fault)
             with self._lock, self._inject_fault(inject_fault, [self.generator.choice(sorted(self.cluster.hosts))]):
                 time.sleep(self.generator.choice(HOLD_SECONDS))
@@ -254,9 +276,15 @@ class SiteReconfigurationRun(SiteFaultRun):
         with Client(self._directory.parent / "cluster/profiles/admin.toml", TIMEOUT_SECONDS) as admin:
             earlier = admin.get_cluster_status()
             earlier_shares, is_finished = self._read_shares(earlier.worker_indexes), threading.Event()
+            if self._plan_generator.random() < 0.5 or not (self._directory.parent / "snapshot").exists():
+                assert self._prepare_metadata_command("backup")()
             options, leaving_hosts = self._draw_change()
+            if has_lost_host := bool(leaving_hosts) and self._plan_generator.random() < 0.5:
+                self.recorder.record_event("fault", action="lose a leaving host", hosts=leaving_hosts[-1:])
+                self._kill_handles(self._list_handles(leaving_hosts[-1:]))
+                self._remove_host(leaving_hosts.pop())
             with ThreadPoolExecutor(1) as executor:
-                faults = executor.submit(self._inject_faults, is_finished)
+                faults = executor.submit(self._inject_faults, is_finished, has_lost_host)
                 try:
                     for _ in range(self._plan_generator.randint(0, 3)):
                         self._run_reconfiguration(options, self._plan_generator.randint(1, 6))

@@ -144,11 +144,15 @@ class SiteFaultRun(FaultRun):
         finally:
             signal_process_trees(psutil.Process.resume, handles)
 
+    def _kill_handles(self, handles):
+        for handle in handles:
+            with suppress(psutil.NoSuchProcess):
+                handle.kill()
+        wait_until(lambda: not any(map(is_alive, handles)), TIMEOUT_SECONDS)
+
     @contextmanager
     def kill_hosts(self, hosts, wipes_workers=False):
-        for handle in (handles := self._list_handles(hosts)):
-            handle.kill()
-        wait_until(lambda: not any(map(is_alive, handles)), TIMEOUT_SECONDS)
+        self._kill_handles(self._list_handles(hosts))
         for host in hosts if wipes_workers else ():
             self.cluster.wipe_workers(host)
         yield
