@@ -52,7 +52,7 @@ class SiteWorkload(Workload):
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self._source = None
+        self._source, self._source_row_count = None, 0
         for holder in self._holders:
             with self._profiles[holder].open("a") as file:
                 print(f"allowed_outcome_names = {OUTCOME_NAMES}", file=file)
@@ -106,21 +106,23 @@ class SiteWorkload(Workload):
             arguments |= {"outcome_names": outcome_names, "statistics_epsilon": generator.choice([1, 10])}
         if generator.random() < 0.75:
             arguments["expected_row_count"] = 2 * len(self._holders) * self._options.row_count
-        cutoff_delay_seconds = generator.uniform(*self._options.cutoff_delay_range_seconds)
-        job = self._retry_while_unknown(
-            self._create_job, arguments, cutoff_delay_seconds if kind == "speculation" else None
-        )
+        if "initial_centers_from_job" in arguments and self._source.arguments["cutoff"]:
+            arguments["expected_row_count"] = self._source_row_count  # The predecessor's masks are for this count.
+        has_cutoff = kind == "speculation" or generator.random() < self._options.cutoff_probability
+        cutoff_delay_seconds = generator.uniform(*self._options.cutoff_delay_range_seconds) if has_cutoff else None
+        job = self._retry_while_unknown(self._create_job, arguments, cutoff_delay_seconds)
         if job.outcome == "ok":
             self._job_ids.append(job_id := job.response["job_id"])
         self._retry_while_unknown(self._call_client, ADMIN, "list_jobs", None, {}, self._cancel_unknown_jobs)
         if job.outcome != "ok":
             time.sleep(POLL_SECONDS)
             return
-        if kind != "speculation" and "expected_row_count" in arguments:
+        if not has_cutoff and "expected_row_count" in arguments:
             self._wait_for_masks(job_id)
         self._run_holders(job, job_index)
         status = self._retry_while_unknown(self._get_status, ADMIN, job_id).response
         self._source = job if status and status["state"] == "succeeded" else None
+        self._source_row_count = status and status["row_count"]
         self._stop_requested.wait(generator.choice(JOB_GAP_SECONDS))
 
 
@@ -292,6 +294,7 @@ def run_history(run, arguments):
         arguments.rows,
         iteration_count=3,
         precision_bits=(6, 12, 16),
+        cutoff_probability=arguments.cutoff_probability,
         cutoff_delay_range_seconds=(25, 45),
         release_sizes=(None, 1, arguments.rows),
         preparation_seconds=45,
@@ -320,6 +323,7 @@ def create_parser(description):
     parser.add_argument("--worker-memory", type=int, default=8, help="in MiB; it limits the batch size")
     parser.add_argument("--round-trip", type=float, default=4, help="in milliseconds")
     parser.add_argument("--engines", type=int, default=2, help="of each worker")
+    parser.add_argument("--cutoff-probability", type=float, default=0.3, help="the next job's masks need a cutoff")
     parser.add_argument("--value-masks", action="store_true", help="omit the uplinks, which give leader masks")
     parser.add_argument("--participate", action="store_true", help="let a holder run `participate` on every job")
     return parser
