@@ -162,6 +162,7 @@ Each file records one design decision: the problem, the options with their figur
 - [final-check.md](final-check.md): Checking the guarantees again after the speed changes
 - [recovery-histories.md](recovery-histories.md): An independent model of the seeding, and histories after the changes to recovery and the audit log
 - [site-histories.md](site-histories.md): Independent histories with sites, engines, leader masks, outcomes and reconfigurations
+- [release-0-5-histories.md](release-0-5-histories.md): Independent histories of release 0.5.0, with several engines and with reconfigurations on sites with etcd
 - [operator-check-of-recovery.md](operator-check-of-recovery.md): An operator's check of the audit log, etcd, replacements and the stored configuration
 - [reproduction-scripts.md](reproduction-scripts.md): The original reproduction scripts on 0.4.0, and their adapted copies
 - [upgrade-test.md](upgrade-test.md): Opening an archive that an earlier release wrote

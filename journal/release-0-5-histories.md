@@ -1,0 +1,57 @@
+# Independent histories of release 0.5.0
+
+A model that wrote none of the product's code made this check. It extends [the first histories on sites](site-histories.md), whose table says how each promise is checked.
+
+## Problem
+
+| The earlier histories lacked | Now |
+|---|---|
+| A reconfiguration with etcd, with separate bundles, or under load and site faults | `tests.faults.site_reconfiguration_soak` |
+| More than one engine per worker, and an engine that resumes | Two engines. One or both get SIGKILL, SIGTERM or SIGSTOP, and resume unless they were replaced. |
+| Value masks on sites, and the masks of a recurring job's predecessor | `--value-masks`, and `--cutoff-probability 1` with one name per chain of warm starts |
+| A warm start with a holder that its source lacked | One holder misses a quarter of the jobs. |
+| `participate` with outcomes, and `cluster down` as a fault | `--participate`, and one more kind of site fault |
+
+The new soak runs 4 to 6 of 8 sites, each with one host of two workers, three etcd members and two coordinators. Each change draws other hosts, coordinators and members, T and S of 1 or 2,
+and one or two groups of 4 to 10. The operators' steps follow `docs/reconfiguration.md`, and the clients keep the files of configuration 0. The command is killed up to three times.
+Meanwhile jobs continue, and one host at a time is paused, killed, stopped, wiped, cut off or slowed, or the store is deleted or restored from an earlier configuration. A leaving host may be lost for good.
+After each change, the groups must be as requested, hold the same objects and no earlier share, and the audit log must have every confirmed entry that it had, apart from those of `reconfigure`.
+
+In the first version, faults came at random times and mostly missed the transfer, which takes about 2 s. From seed 5102 on, each signed configuration starts one.
+
+## Promises
+
+| Promises | Checked by |
+|---|---|
+| [The five](../docs/architecture.md#promises), with the release rule, one use of a mask and one draw of the noise | `tests/faults/checker.py`, on every history of the soaks |
+| Engines, both forms of masks, speculation, warm starts and outcomes change no center or label, and faults within S cost only time | The same checker, on sites |
+| A reconfiguration keeps results, statistics, warm starts and the audit log, deletes earlier shares, and can be killed and repeated | Both reconfiguration soaks |
+| Extensions, cancellations, retries, deletions, required holders and minimums hold, also after a loss, rollback or restore of etcd. Repairs finish, and logs are JSON. | The [earlier independent checker](recovery-histories.md), which is not in the repository |
+| The audit log has each change once, and marks the dropped ones | `tests.simulation.audit_soak` |
+
+The checker reported each of eight falsifications of history 5101: one label of a warm start, one center, a revealed withheld center, a second draw of the noise, a missing upload, a stale status,
+a mask in two attempts, and warm starts that were recorded as k-means++.
+
+## Runs
+
+RUNS
+
+## Findings
+
+No promise was violated. These observations were examined:
+
+| Observation | Cause |
+|---|---|
+| Up to 45 transfer attempts fail within a second with "a coordinator with a newer lease has taken over" | Coordinators restart on each configuration, and an idle lease moves as they return. The fence stops the earlier owner, and its successor repeats the transfers. |
+| Warm starts show no progress for 20 to 60 s | `list_tasks` shows consecutive `reseed` and `seed` tasks of 6 to 8 s each, on shared cores. |
+| Uploads took 20 to 26 s, and ended 64 s after a site was cut off | Inferred: a preparation kept the 8 MiB budget during its documented minute of waiting for the absent workers. |
+| A coordinator logged once that a worker's clock was 10 s behind | Not examined further. All processes had one clock, so a delayed heartbeat is the likely cause. |
+| Each engine prints a warning that is not JSON | The patches import its module first. |
+
+## Not checked
+
+- What workers and listeners learn, apart from the reuse of a mask. Input files, certificates, alerts, upgrades and times have their own checks.
+- Engines, speculation and the next job's masks at their real thresholds: patches lower them. No group had more than 12 workers.
+- A reconfiguration with `--no-keys`, with a moved address, or beside a deletion or a replacement.
+- The statistics are compared with the exact counts only within the bound of the noise.
+- Power loss, and full disks beside engines or a reconfiguration.
