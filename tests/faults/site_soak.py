@@ -43,7 +43,7 @@ SLOW_UPLINK_MEGABITS_PER_SECOND = 10
 PATCHES = ("use_engines", "speculate_on_small_uploads", "prepare_next_jobs", "record_mask_uses", "record_attempt_kinds")
 JOB_KINDS = ("k-means++", "warm", "speculation", "warm", "file", "warm")
 OUTCOME_NAMES = ["first", "second", "third"]
-JOB_GAP_SECONDS = (0, 3, 10)
+JOB_GAP_SECONDS = (0, 10, 10)
 HOLD_SECONDS = (0.5, 2, 4, 7, 12, 25)
 
 
@@ -94,6 +94,13 @@ class SiteWorkload(Workload):
             arguments["initial_centers"] = centers.tolist()
         return arguments
 
+    def _repeat_source_arguments(self):
+        """The masks that were prepared after the source's success serve only a job with these settings."""
+        arguments = {key: value for key, value in self._source.arguments.items() if key != "cutoff"}
+        arguments.pop("initial_centers", None)
+        source_id = self._source.response["job_id"]
+        return arguments | {"initial_centers_from_job": source_id, "expected_row_count": self._source_row_count}
+
     def _run_job(self, job_index):
         generator = self._create_generator(job_index)
         kind = JOB_KINDS[(job_index + 2 * self._options.seed) % len(JOB_KINDS)]
@@ -107,7 +114,7 @@ class SiteWorkload(Workload):
         if generator.random() < 0.75:
             arguments["expected_row_count"] = 2 * len(self._holders) * self._options.row_count
         if "initial_centers_from_job" in arguments and self._source.arguments["cutoff"]:
-            arguments["expected_row_count"] = self._source_row_count  # The predecessor's masks are for this count.
+            arguments = self._repeat_source_arguments()
         has_cutoff = kind == "speculation" or generator.random() < self._options.cutoff_probability
         cutoff_delay_seconds = generator.uniform(*self._options.cutoff_delay_range_seconds) if has_cutoff else None
         job = self._retry_while_unknown(self._create_job, arguments, cutoff_delay_seconds)
