@@ -34,7 +34,23 @@ a mask in two attempts, and warm starts that were recorded as k-means++.
 
 ## Runs
 
-RUNS
+Two or three runs shared six cores. From f56462d0 on, each patched process chose the AVX2 or the AVX-512 kernels at random.
+
+| Tool | Seed | Code | Jobs | Faults | Downloads | Further counts |
+|---|--:|---|--:|--:|--:|---|
+| `site_reconfiguration_soak --participate` | 5101 | 0f6f4e4d | 7 | 26 | 325 | 6 changes, 3 of etcd members |
+| `site_reconfiguration_soak --value-masks` | 5102 | 0f6f4e4d | 13 | 39 | 667 | 6 changes, 1 of etcd members, 3 lost stores |
+| `site_reconfiguration_soak --participate` | 5103 | 8e41ec5f | 8 | 36 | 476 | 6 changes, 2 of etcd members, 2 lost stores, 4 restores, 1 lost host |
+| `site_reconfiguration_soak` | 5104 | f56462d0 | 8 | 35 | 529 | 4 changes, 2 of etcd members, 1 lost store, 3 restores, 4 lost hosts |
+| `site_soak --value-masks` | 5201 | 0f6f4e4d | 7 | 18 | 379 | 97 batches with masks, 14 signalled engines |
+| `site_soak --participate` | 5203 | 8e41ec5f | 8 | 28 | 533 | 113 batches with masks, 15 signalled engines |
+| `site_soak --cutoff-probability 1` | 5206 | 67c594a4 | 6 | 22 | 226 | 22 batches with masks, 12 signalled engines |
+| `reconfiguration_soak --workers 8 --engines` | 5501 | 9e9e3cd1 | 6 | 36 | 656 | 6 changes, 3 lost stores, 1 restore |
+| `soak --checked --participate`, 6 scenarios | 5401 | f56462d0 | 10 | 102 | 1,151 | 115 batches with masks |
+| The earlier checker, with etcd and engines | 5301 | 8e41ec5f | 14 | | 296 | |
+| `audit_soak` | 51,000 to 51,059 | 0f6f4e4d | 60 | | | 100 dropped changes |
+
+No batch of these runs used the masks of a previous job, because the settings of consecutive jobs differed.
 
 ## Findings
 

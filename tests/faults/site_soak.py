@@ -111,7 +111,7 @@ class SiteWorkload(Workload):
         }
         if outcome_names := OUTCOME_NAMES[: generator.choice([0, 1, 1, 3])]:
             arguments |= {"outcome_names": outcome_names, "statistics_epsilon": generator.choice([1, 10])}
-        if generator.random() < 0.75:
+        if generator.random() < max(0.75, self._options.cutoff_probability):
             arguments["expected_row_count"] = 2 * len(self._holders) * self._options.row_count
         if "initial_centers_from_job" in arguments and self._source.arguments["cutoff"]:
             arguments = self._repeat_source_arguments()
