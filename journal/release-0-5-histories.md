@@ -45,12 +45,14 @@ Two or three runs shared six cores. From f56462d0 on, each patched process chose
 | `site_soak --value-masks` | 5201 | 0f6f4e4d | 7 | 18 | 379 | 97 batches with masks, 14 signalled engines |
 | `site_soak --participate` | 5203 | 8e41ec5f | 8 | 28 | 533 | 113 batches with masks, 15 signalled engines |
 | `site_soak --cutoff-probability 1` | 5206 | 67c594a4 | 6 | 22 | 226 | 22 batches with masks, 12 signalled engines |
+| `site_soak --cutoff-probability 1` | 5209 | 9e9e3cd1 | 6 | 14 | 304 | 23 batches with masks, 15 signalled engines |
+| `site_soak --cutoff-probability 1` | 5212 | 9e9e3cd1 | 2 | 8 | 144 | 33 batches with masks, 3 signalled engines |
 | `reconfiguration_soak --workers 8 --engines` | 5501 | 9e9e3cd1 | 6 | 36 | 656 | 6 changes, 3 lost stores, 1 restore |
 | `soak --checked --participate`, 6 scenarios | 5401 | f56462d0 | 10 | 102 | 1,151 | 115 batches with masks |
 | The earlier checker, with etcd and engines | 5301 | 8e41ec5f | 14 | | 296 | |
 | `audit_soak` | 51,000 to 51,059 | 0f6f4e4d | 60 | | | 100 dropped changes |
 
-No batch of these runs used the masks of a previous job, because the settings of consecutive jobs differed.
+Only seed 5212 used the masks of a previous job. Before it, consecutive jobs differed in their settings, or the first had no `expected_row_count`.
 
 ## Findings
 
