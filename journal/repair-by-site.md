@@ -47,3 +47,6 @@ one run each on four cores of a busy machine. The repair is an eighth of this sm
 
 **Wrong guess:** that 8% of the uplink would cost 8% of the rate. This job fills only 58% of it, and lacks the targets for as long as the repair lasts. The limit is therefore 5%.
 A limit only spreads the cost, and lengthens the time with less slack. For the main job it **predicts** a repair of about half an hour.
+
+With 5%, [the job of the other site faults](site-rates.md#three-runs-of-each-fault) and `--fault site-wiped` took 88.4, 88.5 and 89.1 s, with seeds 1 to 3 on three cores. The site returned empty at the seal, and 84 MB of repairs ran beside the job's 1.7 GB.
+One run without a fault, before [the rule for lagging leaders](site-rates.md#lagging-leaders), took 85.2 s on the same cores. So the job kept 0.96 of its rate, against a target of 0.9. All were verified.

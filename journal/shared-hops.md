@@ -61,8 +61,14 @@ At ten emulated sites of two workers, with 30 ms, 10,000 rows and a coordinator 
 Three copies ran at once, each on 10 idle cores, and equalled the reference. k-means++ took 143.9, 144.8 and 144.0 s from the seal to its centers, and the warm start 24.9, 25.2 and 25.2 s.
 The hops of k-means++ explain only 65 s of that. Its 20 workers sent 27 GB through TLS and the emulated links, which used about five cores.
 
-**The target of half the time of 1244745 is not confirmed by a measurement.** Both jobs with their set-up took 249 s. With `--program` of that commit, they had not finished at a timeout of 370 s, and their output was lost.
-Its 5 minutes for k-means++ were measured on a busy machine. 80 ms was not measured. By count, that group's 64 rounds take 3,744 trips instead of 8,112.
+The target was half the time of 1244745. That command later ran once for each version, one after the other on the same seven cores of a busy machine. All four jobs equalled the reference.
+
+| From the seal to the centers, s | 1244745 | dddd9207 | Ratio |
+|---|--:|--:|--:|
+| k-means++ | 224.6 | 121.8 | 0.54, **missed** |
+| Warm start | 51.4 | 23.4 | 0.46 |
+
+80 ms was not measured. By count, that group's 64 rounds take 3,744 trips instead of 8,112.
 
 ## What stands in the way
 

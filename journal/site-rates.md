@@ -132,12 +132,12 @@ python -m tests.sites --control-sites 1 --list-sites --stored-masks --uplink-meg
 The commits' ranges overlap in every row, so the changes below have no measured gain in rate. The unfinished run was stopped 290 s after its cluster's start.
 
 **Without slack.** A site and one paused worker are S too. Three workers that never change already cost 0.77, with no paused leader and no catching up. That is close to the product of the two losses that need no rotation:
-0.85 for the half-filled uplinks, and 0.88 for [a step without a spare follower](full-uplinks.md#where-the-time-goes). So 0.8 is out of reach at this size, and 0.75 leaves 2% for the rotation, which costs 7%.
+0.85 for the half-filled uplinks, and 0.88 for [a step without a spare follower](full-uplinks.md#where-the-time-goes). So 0.8 is at or above the limit at this size, and 0.75 leaves 2% for the rotation, which costs 7%.
 
 **Wrong guess:** that more runs in flight would close the gap. With `--slice-factor 16`, 350,000 rows and 12.5 Mbit/s, a pass has five batches and 85 runs. Single runs on five cores, 62 to 82% used, took 81 s without a fault, and kept 0.89 with 5% paused and 0.67 with S.
 
 **A slow site** costs mostly its detection. The first pass took 64 to 70 s instead of 50 to 52. In a trace, its two leaders completed one step in 50 s, and were replaced only when the other runs ended.
-A step of the healthy leaders took up to about 10 s there, and a silent leader keeps its run for 40 s, so no timeout tells them apart much earlier. The second pass kept 0.56, 0.87 and 0.93. The first of those was not traced.
+A step of the healthy leaders took up to about 10 s there, and a silent leader keeps its run for 40 s, so no timeout tells them apart much earlier, but [the other runs do](#lagging-leaders). The second pass kept 0.56, 0.87 and 0.93.
 
 ### Why the slow site's job did not finish
 
@@ -148,6 +148,35 @@ The rules allow such early takeovers only in an idle group. While all runs wait 
 |---|---|
 | Blocked runs and silent leaders count as busy. | A unit test loses spare leaders without it. All three later runs finished. |
 | A run that has exceeded the median time is also judged by its mean rate. | My first guess at the cause, and wrong. But in a unit test, a leader with steps of 5 s that missed every tenth heartbeat was never replaced. |
+
+## Lagging leaders
+
+Two traces of the slow site's job recorded when each run completed each step. They showed two causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A timely leader was judged only once three quarters of the slices had finished. | The healthy runs completed their first step in 3.1 to 5.2 s, and the slow ones in 31 s or more. The slow leaders were timely for at least 89% of the time, and were replaced after 44 s. | A run *lags* once it has taken three times the median time, and 6 s more, for a step that three quarters of the slices have completed. The takeover came after 11 s. |
+| A batch starts when a quorum has the centers, and had a slice for each of those 17. | In one second pass, both slow workers led the last two slices while three healthy ones led none. The pass took 46 s instead of 36. That those three lacked the centers is inferred. | A slice waits up to 1.5 s for a timely worker's inputs rather than use a slow leader. |
+
+Steps differ tenfold in size, so only the same step of other runs is a reference. A run's clock stops while its leader misses heartbeats or all runs are blocked, so pauses consume no spare leader. More than S lagging leaders count as an overload.
+The takeover avoids the lagging leader's site, whose other worker has not been measured yet.
+
+**My first version could stall.** Its 1.5 s began with the batch's first run. If all workers with inputs were slow and one other never got its inputs, no run started. A model-run review found that, and they now begin with the first waiting slice.
+
+The command of the three runs ran alternately at 8e41ec5f and with both changes, before that correction. The four faults ran side by side, on six cores each of 32 idle ones, with seeds 1 to 3. All 24 jobs were verified.
+
+| Fault | Before, s | Rate over no fault | After, s | Rate over no fault | Target |
+|---|--:|--:|--:|--:|--:|
+| None | 83.9; 83.9; 81.2 | | 85.7; 85.4; 80.6 | | |
+| A site at a tenth | 106.1; 103.1; 102.7 | 0.79; 0.81; 0.79 | 95.1; 98.9; 96.7 | 0.90; 0.86; 0.83 | 0.85 |
+| A site cut off, and 5% paused | 113.9; 111.5; 116.1 | 0.74; 0.75; 0.70 | 107.1; 107.0; 116.4 | 0.80; 0.80; 0.69 | 0.8, **missed** |
+| S paused | 123.0; 118.1; 119.8 | 0.68; 0.71; 0.68 | 118.2; 130.5; 128.1 | 0.72; 0.65; 0.63 | 0.75, **missed** |
+
+The slow site's median meets its target, and one run does not. The gain is in the first pass, 57 to 59 s instead of 64 to 68, so it is the first change's. No second pass had the second cause, so that change has no measured gain.
+What remains is one spare follower instead of three, and 17 runs on nine uplinks.
+
+**S paused was slower in two of three runs.** I repeated those two seeds with a trace: 124 and 121 s, with no lagging run, no slow leader and no takeover, so neither rule acted there. The run of 130.5 s sent 2% more, so it probably repeated a slice, for an unknown reason.
+Earlier series took 122 to 136 s. In the traces a leader was paused for up to 20 s of a pass, and the last runs to finish had lost 9 to 19 s. The rules cannot explain the better runs with a site cut off either.
 
 ## Small passes on 150 machines
 

@@ -139,8 +139,8 @@ All agree where the uplinks are full or unlisted. I chose the norm nearest to th
 | If the site had stayed away: the sum | -17 | -17 to +13 | +19 to +25 | -2 to +26 | -3 to +2 | -4 to +3 |
 | The norm | -28 | -28 to 0 | +7 to +11 | -2 to +12 | -3 to +2 | -4 to +3 |
 
-The last two rows repeat the measured iterations 3 to 5 until the end. The site's return shortened the rest of the job by a quarter, and until then both histories are the same.
-So no estimate is within 15% of both, with more than a point of margin. This one assumes that the site stays away, which is the case that can miss the window, and is within 12% of it from the pass after the loss.
+The last two rows repeat the measured iterations 3 to 5 until the end. The two histories are the same until the site returns, and their remaining times differ by a factor of up to 1.3.
+An estimate within 15% of both would have to guess the return. This one assumes that the site stays away, which is the case that can miss the window, and is within 12% of it from the pass after the loss.
 
 A first version extrapolated a running update without limit. A job that paused in the first update that a restarted coordinator saw was then predicted to need 8 hours for 500 iterations of 0.3 s.
 

@@ -73,3 +73,31 @@ A name costs two further fences, which keep a delayed request from undoing the c
 | `upload` of 5,000 rows, twelve times | 13.4 to 14.2 | 15 |
 
 The first creation's 23 R are 1.84 s, and the imports and the circuits 0.9 s. With a name, 38 R alone exceed the target.
+
+## Two round trips less
+
+| Step of a creation | R | Change |
+|---|--:|---|
+| The client's handshakes, two statuses and the initial centers | 8.4 | |
+| A refresh, and another directly before the transaction | 2 | |
+| The transaction and its refresh | 4 | |
+| The copies on a quorum | 1.2 | |
+| The record of what a response may have shown | 3, was 4 | The creation writes that key at the job's revision, so the first transaction needs no read. If another coordinator was first, it fails and the read follows. |
+| The confirmation's refresh | 0, was 1 | The confirmation now precedes the status, which uses its refresh. |
+| The check that the store has lost nothing, and the response | 1.5 | |
+| A name: its fence key, the open jobs and their confirmation | 3, was 4 | One refresh directly followed another. |
+| A name: two increases of the generation number | 12 | |
+
+Every write and every copy still precedes the response. In the simulation, a first creation takes 20 R instead of 22, and a later one 18 instead of 21.
+
+| `job create`, s | Unnamed | With a name |
+|---|--:|--:|
+| 8e41ec5f; eight cores, beside four emulations on the other 24 | 3.61; 3.30; 3.37 | 4.21; 4.33; 4.53 |
+| With the change, alternately | 3.29; 3.69; 3.35 | 3.87; 3.99; 3.80 |
+| ec5b8216; seven cores of a busy machine, two runs | 3.37; 3.07 | 3.95; 3.98 |
+
+**Both still miss 3 s.** The predicted 0.16 s are within the spread of the unnamed runs. The 20 R are 1.6 s, and imports and circuits 0.9 s. The other 0.6 s or more were not traced again, so 3 s may be reachable without a name.
+
+**The first job with a name cannot meet 3 s with this protocol.** Its four transactions, their three refreshes and copies, and the client's 8.4 R are 27 R, or 2.2 s. Imports and circuits add 0.9 s.
+[Both increases are needed](request-order.md#rollbacks-that-no-coordinator-notices), also for a name's first job: after an unnoticed rollback, a delayed creation could otherwise open a second job of that name.
+Not built: writing the job's report and the first increase in one transaction, which would save 3 R but change the recovery's state machine.
