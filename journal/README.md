@@ -166,7 +166,7 @@ Each file records one design decision: the problem, the options with their figur
 - [operator-check-of-recovery.md](operator-check-of-recovery.md): An operator's check of the audit log, etcd, replacements and the stored configuration
 - [reproduction-scripts.md](reproduction-scripts.md): The original reproduction scripts on 0.4.0, and their adapted copies
 - [upgrade-test.md](upgrade-test.md): Opening an archive that an earlier release wrote
-- [upgrade-checks.md](upgrade-checks.md): Real upgrades with edited groups, absent workers and stale etcd members
+- [upgrade-checks.md](upgrade-checks.md): Real upgrades with edited groups, absent workers and stale etcd members, and of whole clusters from every release
 - [test-scheduling.md](test-scheduling.md): The wall time of the test suite
 - [reconfiguration.md](reconfiguration.md): Signed configurations instead of a consensus on them, the three steps of a change of the groups, and consent.
 - [result-transfer.md](result-transfer.md): Resharing retained results to groups with other sizes and thresholds, and the record that names them
