@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+[A later run](full-size-repeat.md) repeats the first question with release 0.5.0.
+
 ## Questions, written before the clusters were borrowed
 
 1. **600 million rows on 300 machines.** Since the [last such run](full-size-slices.md), workers have engines, and a job starts with k-means++. How far is each phase from
