@@ -75,6 +75,7 @@ Each file records one design decision: the problem, the options with their figur
 - [baseline.md](baseline.md): The plain protocol, against which speed is measured
 - [speed-levers.md](speed-levers.md): Speed changes, measured one at a time
 - [final-against-baseline.md](final-against-baseline.md): Their total gain over the baseline
+- [release-0-5-against-baselines.md](release-0-5-against-baselines.md): Release 0.5.0 against 0.4.0 and the baseline
 - [pass-steps.md](pass-steps.md): Three reductions of a pass's traffic
 - [field-kernels.md](field-kernels.md): Matrix products over both fields
 - [avx2-kernels.md](avx2-kernels.md): Fewer vector operations on processors without AVX-512

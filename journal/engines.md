@@ -292,3 +292,31 @@ These ratios show no gain over the previous section. The benchmark now sends rep
 | The night | No run at full size has these changes. With 8 cores, 19,660 MiB, 10 Gbit/s and 5% paused, `plan` **predicts** 25 minutes with masks and 41 without, from given centers. With the loopback benchmark's CPU times it predicts 16 and 30. |
 
 `plan` counts the fewer frames from the programs. Its CPU times were not lowered: the other changes are worth an estimated 50 of its 450 µs per frame, and it already underestimates the full-size run by a sixth.
+
+## The targets' exact commands
+
+Commit 0f6f4e4d and 1244745 ran alternately on 32 otherwise idle virtual cores of an AMD EPYC without GFNI, with the targets' row counts. All runs are listed, in their order, and all were verified. **Both targets are missed.**
+That commit precedes the last changes of the AVX2 kernels.
+
+```sh
+coded-kmeans benchmark --workers 8 --privacy-threshold 1 --fault-threshold 1 --rows 2000000 --holders 13 --worker-memory 5120
+coded-kmeans benchmark --workers 48 --privacy-threshold 7 --fault-threshold 4 --paused-workers 2 --pause-seconds 5 --rows 3000000 --holders 13 --worker-memory 2048
+```
+
+| Job | | 1244745 | 0f6f4e4d | Ratio | Target |
+|---|---|---|---|---|--:|
+| 8 workers | Row-passes per second | 68,400; 70,000; 73,400 | 127,900; 146,800; 149,600 | 1.87; 2.10; 2.04 | 3 |
+| | Core-µs per row-pass | 170; 166; 159 | 220; 194; 188 | | |
+| | Upload, s | 16.6; 15.5; 14.3 | 14.5; 13.8; 13.0 | | |
+| | Peak MiB of a worker, of 5,120 | 2,662; 2,491; 2,609 | 4,628; 4,707; 4,729 | | |
+| | Wait for the host's CPUs, core-s | 4; 3; 1 | 22; 7; 3 | | |
+| 48 workers, 2 paused | Row-passes per second | 55,100; 68,400; 64,200 | 76,800; 79,800; 87,000 | 1.39; 1.17; 1.36 | 1.6 |
+| | Core-µs per row-pass | 481; 421; 449 | 354; 361; 329 | | |
+| | Bytes per row-pass | 34,270; 34,230; 34,470 | 35,280; 35,630; 35,000 | | |
+| | Upload, s | 45.6; 27.6; 28.0 | 31.2; 22.7; 19.9 | | |
+| | Peak MiB of a worker, of 2,048 | 1,285; 1,275; 1,307 | 1,289; 1,418; 1,417 | | |
+| | Wait for the host's CPUs, core-s | 710; 36; 56 | 324; 47; 33 | | |
+| The demo, twice per run | Seconds | 4.7, 4.9; 4.7, 4.7; 4.2, 4.4 | 4.7, 5.0; 4.3, 3.9; 3.8, 3.8 | | No slower |
+
+The medians' ratios are 2.10 and 1.24. Peak memory is the worker's own report, with its engines, and is within the budget. The demo is no slower.
+Both jobs keep 27 to 29 of the 32 cores busy. With all 32, the targets need 152 core-µs per row-pass against 194, and 312 against 354.

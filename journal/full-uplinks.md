@@ -96,3 +96,26 @@ The main job had a counted 10.89 kB at T = S = 15, and standby takes about 0.2 k
 | Separate connections for replies, so that they pass the dealings | No gain in the replay. They still wait in the router. |
 | BBR | Fewer retransmissions, and an eighth less throughput |
 | My first replay | It showed 0.79 with 12 runs per site, and I began to suspect TCP. Its sites started before they had accepted all connections, so some runs never had a quorum. |
+
+## Where CPU is the limit
+
+The target is no loss against 1244745. Both versions ran alternately on 32 otherwise idle virtual cores of an AMD EPYC without GFNI, over loopback and without pauses. Such a cluster lists no uplinks, so it gets no leader masks.
+All runs are listed, in their order. All were verified, and had masks for every row-pass.
+
+```sh
+coded-kmeans benchmark --workers 48 --privacy-threshold 7 --fault-threshold 4 --stored-masks --rows 2000000 --holders 13 --worker-memory 2048 --seed 41
+```
+
+| | 1244745 | dddd9207 | Ratio of the medians |
+|---|---|---|--:|
+| Seal to the last download, s | 43.4; 40.4; 38.2 | 35.0; 31.5; 29.9 | 0.78 |
+| Core-µs per row-pass | 294; 278; 265 | 228; 208; 206 | 0.75 |
+| Bytes per row-pass | 17,590; 17,540; 17,560 | 18,420; 18,390; 18,370 | 1.05 |
+| Uploads and preparation, s | 64.1; 62.8; 56.6 | 52.7; 54.4; 45.8 | 0.84 |
+| Of that, until the last upload ends | 43.3; 37.3; 40.7 | 52.7; 47.5; 34.7 | 1.17 |
+| Preparation bytes per row-pass | 24,650; 24,670; 24,690 | 25,040; 25,060; 24,650 | 1.02 |
+| Masks per worker, MB | 233; 233; 233 | 237; 235; 233 | 1.01 |
+| Wait for the host's CPUs, core-s | 159; 80; 11 | 196; 117; 20 | |
+
+**The target is met:** the three pairs have 1.24, 1.29 and 1.28 times the rate. Two figures are worse, and neither cause was isolated. The job sends 5% more bytes.
+The uploads ended later in two pairs of three, perhaps because preparation takes more of the same cores while they run.
