@@ -68,6 +68,16 @@ The target was half the time of 1244745. That command later ran once for each ve
 | k-means++ | 224.6 | 121.8 | 0.54, **missed** |
 | Warm start | 51.4 | 23.4 | 0.46 |
 
+With `--clusters 16`, both versions then ran alternately, three times each, on 32 otherwise idle virtual cores of an AMD EPYC. All runs are listed, in their order, and all twelve jobs equalled the reference.
+
+| Seconds, 16 clusters | 1244745 | 09b7abdb | Ratio of the medians |
+|---|--:|--:|--:|
+| k-means++, from the seal to the centers | 65.0; 65.6; 65.1 | 32.9; 32.6; 32.5 | 0.50 |
+| Warm start, the same | 40.2; 40.3; 40.2 | 17.3; 17.1; 17.3 | 0.43 |
+| Its reseeding tasks | 14.4; 14.6; 14.3 | 6.6; 6.6; 6.7 | 0.46 |
+
+The warm start meets the target at both sizes. k-means++ is at the target with 16 clusters, and misses it in the one run with the main job's 64.
+
 80 ms was not measured. By count, that group's 64 rounds take 3,744 trips instead of 8,112.
 
 ## What stands in the way

@@ -95,8 +95,9 @@ Every write and every copy still precedes the response. In the simulation, a fir
 | 8e41ec5f; eight cores, beside four emulations on the other 24 | 3.61; 3.30; 3.37 | 4.21; 4.33; 4.53 |
 | With the change, alternately | 3.29; 3.69; 3.35 | 3.87; 3.99; 3.80 |
 | ec5b8216; seven cores of a busy machine, two runs | 3.37; 3.07 | 3.95; 3.98 |
+| 09b7abdb; alone on 32 idle cores | 2.90; 3.14; 2.90 | 3.40; 3.76; 3.85 |
 
-**Both still miss 3 s.** The predicted 0.16 s are within the spread of the unnamed runs. The 20 R are 1.6 s, and imports and circuits 0.9 s. The other 0.6 s or more were not traced again, so 3 s may be reachable without a name.
+**An unnamed job meets 3 s only on the idle machine, in two runs of three. A named job misses it.** The predicted 0.16 s are within the spread of the unnamed runs. The 20 R are 1.6 s, and imports and circuits 0.9 s. The other 0.4 s or more were not traced again.
 
 **The first job with a name cannot meet 3 s with this protocol.** Its four transactions, their three refreshes and copies, and the client's 8.4 R are 27 R, or 2.2 s. Imports and circuits add 0.9 s.
 [Both increases are needed](request-order.md#rollbacks-that-no-coordinator-notices), also for a name's first job: after an unnoticed rollback, a delayed creation could otherwise open a second job of that name.
