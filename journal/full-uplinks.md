@@ -82,6 +82,19 @@ Those two shared four cores.
 Ethernet, IP and TCP headers are 4.6% at an MTU of 1,500, and the rest is acknowledgements, TLS, retransmissions and the coordinator's traffic.
 The main job had a counted 10.89 kB at T = S = 15, and standby takes about 0.2 kB from that. So the **prediction** on the wire was 11.5 kB, and 12.2 kB at S = 25. [Both have since fallen](fewer-bytes.md#changes) by 0.4 kB.
 
+### Longer passes with the release's source
+
+The source of 09b7abdb ran the same job at 16 Mbit/s, with seeds 11 to 13, so that its passes last three times as long. The six clusters ran at the same time on 3 cores each, beside other tests on other cores.
+All jobs were verified. The preparation had no cap, and its times are those of shared cores.
+
+| Version | Seal to end, s | Rate over 1244745 | Payload per row-pass | Uplinks used | Preparation, s and bytes | MB per worker |
+|---|--:|--:|--:|--:|--:|--:|
+| 1244745 with masks | 767; 962; 922 | | 30,120; 39,450; 38,310 | 0.81 to 0.85 | 66 to 68; 16,300 | 57 |
+| Leader masks | 321; 334; 318 | 2.39; 2.88; 2.90 | 11,250; 11,340; 11,120 | 0.70 to 0.72 | 181 to 185; 27,500 | 46 |
+
+**The target of 1.5 is met at this cap, and that of 0.9 is still missed.** The protocol accounts for about 1.6 of the ratio: 1244745 sent about 18 kB per row-pass at 64 Mbit/s.
+Its further bytes here are probably runs that it repeats on saturated links; they were not traced.
+
 ## What stands in the way of 0.9
 
 - **With two workers per site,** the middle of a long pass reaches 0.9, and the replay at most 0.95. The tail and the update then take a fifth of an iteration at 0.6.

@@ -107,3 +107,8 @@ A schedule could use 60 CPU seconds, to end a callback that never returns. Three
 So the host's speed decided them. Fewer garbage collections saved at most a seventh, which gave no reliable margin.
 The limit now applies while the virtual time is constant. A stuck callback still ends within 60 CPU seconds, and the virtual timeouts are unchanged.
 A schedule that only becomes more expensive no longer fails before pytest's timeout.
+
+## Times of release 0.5.0
+
+One run each of 09b7abdb's tests, in fresh clones on an Intel Xeon. `make test-fast` passed 4,273 tests in 151 s on 8 cores. `.ci/run` passed 7,572, with 47 expected failures, in 38 minutes on 28 cores.
+Its phases took 344, 852 and 958 s. The cores were full, except for about five minutes at the ends of the first two, so no schedule reaches 30 minutes on 28 cores.

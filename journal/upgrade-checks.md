@@ -66,14 +66,14 @@ After each of these steps, every iteration of every job is downloaded and compar
 5. The reconfiguration, and further warm starts.
 6. A restore of the release's first snapshot.
 
-| From | Jobs | Distinct downloads | Audit entries, with etcd | etcd, to 09b7abdb | SQLite, to an earlier build of 0.5.0 |
+| From | Jobs | Distinct downloads | Audit entries, with etcd | etcd, to 09b7abdb | SQLite, to 09b7abdb |
 |---|--:|--:|--:|---|---|
 | 0.1.0, 32210c0 | 8 | 54 | 30 | Passed | Passed |
 | 0.2.0, 27bf4e7 | 14 | 78 | 106 | Passed | Passed |
-| 0.3.0, 94723cb | 14 | 78 | 106 | Passed | Passed, also to ec5b8216 |
+| 0.3.0, 94723cb | 14 | 78 | 106 | Passed | Passed |
 | 0.4.0, 1244745 | 14 | 78 | 106 | Passed | Passed |
 
-Each cell is one run, and the counts are those at its end. 09b7abdb is the final source of 0.5.0. The four runs with etcd had also passed with the earlier build.
+Each cell is one run, and the counts are those at its end. 09b7abdb is the final source of 0.5.0. All eight had also passed with an earlier build.
 
 No run found a bug of the product. The changelog lacked two details: the administrator's `cluster.toml` needs the memory setting too, since new bundles come from it, and an inventory of 0.1.0 needs its operators before a reconfiguration.
 Two runs failed in the script. Its first remote row was too near for k-means++ to choose, so no center was withheld. And f56462d0 changed the default of `cluster reconfigure` for a cluster without keys.
