@@ -23,7 +23,7 @@ from coded_kmeans.net.connection import TlsConnection
 from coded_kmeans.net.interface import MAXIMUM_LANE, Identity
 from coded_kmeans.net.peer_certificates import PeerCertificate, PeerCertificates
 
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 7
 PREAMBLE = struct.Struct("<4sI")
 PREAMBLE_MAGIC = b"CKMS"
 REVOKED_MAGIC = b"CKMR"
