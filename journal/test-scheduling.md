@@ -112,3 +112,10 @@ A schedule that only becomes more expensive no longer fails before pytest's time
 
 One run each of 09b7abdb's tests, in fresh clones on an Intel Xeon. `make test-fast` passed 4,273 tests in 151 s on 8 cores. `.ci/run` passed 7,572, with 47 expected failures, in 38 minutes on 28 cores.
 Its phases took 344, 852 and 958 s. The cores were full, except for about five minutes at the ends of the first two, so no schedule reaches 30 minutes on 28 cores.
+
+## CI on 8 cores
+
+CI now has 8 cores and 90 minutes. The phases above are about 60,000 core-seconds, which predicts 125 minutes.
+
+The question for one machine with 32 cores: how long does each test take with its usual share of the CPU, and so which tests cannot stay in CI?
+The same machine then answers whether those tests pass on the changed code.
