@@ -75,8 +75,10 @@ def is_center_released(job, iteration, holders, member_holders):
     release_size = job["minimum_release_size"] or (10 if len(holders) > 1 else 1)
     if len(member_holders) < release_size:
         return False
-    if 1 in (release_size, len(holders)) or len(member_holders) >= 2 ** job["precision_bits"]:
+    if 1 in (release_size, len(holders)) or len(member_holders) >= 64 * 2 ** job["precision_bits"]:
         return True
+    if release_size >= 2 ** job["precision_bits"]:
+        return False
     return iteration == job["iteration_count"] and all((member_holders != each).sum() not in (1, 2) for each in holders)
 
 

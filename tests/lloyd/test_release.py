@@ -12,26 +12,32 @@ from tests.support.lloyd_cases import create_integer_case
 PRECISION_BITS = 7
 
 
-def run_job(holder_values, centers, iteration_count, release_size, minimum_cluster_size=1):
+def run_job(holder_values, centers, iteration_count, release_size, minimum_cluster_size=1, bit_count=PRECISION_BITS):
     """Return the released values of each iteration of a job with one feature."""
-    options = PRECISION_BITS, iteration_count, minimum_cluster_size, release_size
+    options = bit_count, iteration_count, minimum_cluster_size, release_size
     case = create_integer_case([], np.array(centers)[:, None], *options)
     case = replace(case, holder_rows=[np.array(values, np.float64)[:, None] for values in holder_values])
     return [release.ravel().tolist() for release in check_case(GROUP, case)]
 
 
-def list_released(counts, release_size):
+def list_released(counts, release_size, precision_bits=PRECISION_BITS):
     """Return, for both iterations, the entries of counts[cluster][holder] whose center is released."""
-    centers = np.arange(len(counts)) * 8
-    releases = run_job([np.repeat(centers + 1, each) for each in zip(*counts, strict=True)], centers, 2, release_size)
+    centers = np.arange(len(counts)) * 4
+    holder_values = [np.repeat(centers + 1, each) for each in zip(*counts, strict=True)]
+    releases = run_job(holder_values, centers, 2, release_size, bit_count=precision_bits)
     return [[each for each, value in zip(counts, release, strict=True) if value != WITHHELD] for release in releases]
 
 
 def test_default_rule_at_each_of_its_limits():
-    never = [(1, 0, 0), (3, 3, 3), (9, 1, 0), (0, 2, 8), (1, 8, 1), (126, 0, 1)]
-    final = [(4, 3, 3), (0, 10, 0), (7, 3, 0), (2, 1, 7), (5, 6, 0), (43, 42, 42)]
-    always = [(0, 0, 0), (43, 43, 42), (127, 1, 0)]
+    never = [(1, 0, 0), (3, 3, 3), (9, 1, 0), (0, 2, 8), (1, 8, 1), (127, 1, 0)]
+    final = [(4, 3, 3), (0, 10, 0), (7, 3, 0), (2, 1, 7), (5, 6, 0), (43, 43, 42)]
+    always = [(0, 0, 0)]
     assert list_released(never + final + always, None) == [always, final + always]
+
+
+def test_only_64_times_the_number_of_levels_releases_a_center_unconditionally():
+    never, final, always = [(1022, 1)], [(512, 511)], [(1023, 1)]
+    assert list_released(never + final + always, None, precision_bits=4) == [always, final + always]
 
 
 def test_release_size_1_releases_every_center():
@@ -43,9 +49,11 @@ def test_cluster_of_two_rows_is_withheld_whoever_owns_them():
     assert list_released([(1, 1), (2, 0), (3, 0), (2, 2), (3, 3)], 2) == [[], [(3, 0), (3, 3)]]
 
 
-@pytest.mark.parametrize(("release_size", "expected"), [(130, [(129, 1)]), (10**6, [])])
-def test_release_size_above_the_number_of_levels(release_size, expected):
-    assert list_released([(64, 65), (129, 1)], release_size) == [expected, expected]
+@pytest.mark.parametrize(
+    ("release_size", "expected"), [(16, [(1023, 1), (512, 513)]), (1025, [(512, 513)]), (10**6, [])]
+)
+def test_release_size_from_the_number_of_levels_has_the_margin(release_size, expected):
+    assert list_released([(512, 511), (1023, 1), (512, 513)], release_size, 4) == [expected, expected]
 
 
 @pytest.mark.parametrize(("release_size", "expected"), [(None, [(1,), (2,), (3,)]), (3, [(3,)])])

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from coded_kmeans.api.holder_minimums import HolderMinimums
 from coded_kmeans.errors import RefusedError
@@ -46,3 +47,20 @@ def test_holder_with_that_size_takes_part_in_no_job_with_a_lower_one():
         assert not minimums.are_met(parameters, 2)
         with pytest.raises(RefusedError, match="no share was sent"):
             minimums.check_job("job", parameters)
+
+
+@pytest.mark.parametrize(("release_size", "precision_bits"), [(2**16, 20), (100_000, 17), (2**8, 16), (2**12, 13)])
+def test_holders_size_keeps_its_meaning_at_a_higher_precision(release_size, precision_bits):
+    minimums = HolderMinimums(release_size=release_size)
+    parameters = create_job(1, FEATURE_COUNT, precision_bits, minimum_release_size=2**precision_bits - 1).parameters
+    assert not minimums.are_met(parameters, 2)
+    with pytest.raises(RefusedError, match=f"at least {2**precision_bits}, because its {release_size} stands for"):
+        minimums.check_job("job", parameters)
+    assert minimums.are_met(replace(parameters, minimum_release_size=2**precision_bits), 2)
+    assert minimums.are_met(replace(parameters, seeding_version=3), 2)  # A stored job keeps its participants.
+
+
+@pytest.mark.parametrize("release_size", [10, 128, 1000])
+def test_any_other_size_is_a_row_count_at_every_precision(release_size):
+    parameters = create_job(1, FEATURE_COUNT, 20, minimum_release_size=release_size).parameters
+    assert HolderMinimums(release_size=release_size).are_met(parameters, 2)

@@ -148,11 +148,11 @@ def test_simulate_and_reference_agree_without_a_start_in_the_job_file(tmp_path):
 
 def test_new_job_with_seeding_version_1_is_refused(cluster):
     job = create_job()
-    with pytest.raises(InvalidInputError, match="seeding_version must be 3, got 1"):
+    with pytest.raises(InvalidInputError, match="seeding_version must be 4, got 1"):
         cluster.admin.create_job(replace(job, parameters=set_seeding_version(job.parameters, 1)))
 
 
-@pytest.mark.parametrize(("options", "seeding_version"), [((), 3), (("--seeding-version", "1"), 1)])
+@pytest.mark.parametrize(("options", "seeding_version"), [((), 4), (("--seeding-version", "1"), 1)])
 def test_reference_reproduces_the_seeding_version(tmp_path, options, seeding_version):
     keys = "cluster_count = 4\nfeature_count = 2\niteration_count = 1\nprecision_bits = 8\n"
     (tmp_path / "job.toml").write_text(keys + "lower_bounds = 0\nupper_bounds = 255\n")

@@ -285,7 +285,7 @@ def describe_withheld_clusters(withheld_clusters: list[int], is_final: bool) -> 
         "each has fewer than minimum_release_size rows, or one holder owns all but one or two of them"
         if is_final
         else "before the final iteration, a center needs minimum_release_size rows, and with several holders "
-        "2**precision_bits rows"
+        "64 * 2**precision_bits rows"
     )
     return f"The centers of clusters {withheld_clusters} are withheld, because they could reveal a row: {cause}."
 

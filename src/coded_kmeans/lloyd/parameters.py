@@ -7,8 +7,13 @@ import msgspec
 DEFAULT_MAXIMUM_CLIPPED_FRACTION = 0.01
 DEFAULT_MINIMUM_RELEASE_SIZE = 10
 DEFAULT_STATISTICS_EPSILON = 1.0
-SEEDING_VERSION = 3
-"""Of every new job. In version 1, initial centers are rows. In version 2, each job perturbs withheld centers anew."""
+RELEASE_MARGIN_BITS = 6
+"""From `2**(precision_bits + 6)` rows, one row moves a center by at most 1/64 of a step (journal/release-margin.md)."""
+SEEDING_VERSION = 4
+"""Of every new job. In version 1, initial centers are rows. In version 2, each job perturbs withheld centers anew.
+
+Up to version 3, the release rule has no margin.
+"""
 
 
 class FeatureTransform(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -49,7 +54,7 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
     seed: int = 0
     """Of k-means++. It has no effect on a job that starts from other centers."""
     seeding_version: int = SEEDING_VERSION
-    """Of k-means++, warm starts and `coordinate_limits`. Only a job that an earlier release created has another one."""
+    """Of the start, `coordinate_limits` and the release rule. Only a job of an earlier release has another one."""
     outcome_names: tuple[str, ...] = ()
     """Further columns of 0 or 1. They affect no center or label, and holders get their noisy rate in each cluster."""
     statistics_epsilon: float = DEFAULT_STATISTICS_EPSILON
@@ -105,6 +110,10 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
     def has_fallback_centers(self) -> bool:
         """Whether the job stores the centers that replace its withheld ones in a warm start."""
         return self.seeding_version > 2
+
+    @property
+    def has_release_margin(self) -> bool:
+        return self.seeding_version > 3
 
     def get_release_size(self, holder_count: int) -> int:
         """Return the `minimum_release_size` that applies if `holder_count` holders have rows."""

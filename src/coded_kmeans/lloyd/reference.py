@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coded_kmeans.errors import InvalidInputError
-from coded_kmeans.lloyd.parameters import DEFAULT_MINIMUM_RELEASE_SIZE, JobParameters
+from coded_kmeans.lloyd.parameters import DEFAULT_MINIMUM_RELEASE_SIZE, RELEASE_MARGIN_BITS, JobParameters
 from coded_kmeans.lloyd.seeding.reference import (
     Upload,
     choose_centers,
@@ -209,8 +209,8 @@ class Reference:
         """Return which clusters of `counts` rows have their recomputed center released."""
         if self._holder_count == 1 or self._release_size == 1:
             return counts >= self._release_size
-        hides_rows = counts > self._max_coordinate
-        if final_holder_counts is not None:
+        hides_rows = counts >> RELEASE_MARGIN_BITS * self._parameters.has_release_margin > self._max_coordinate
+        if final_holder_counts is not None and self._release_size <= self._max_coordinate:
             if len(final_holder_counts) != self._holder_count:
                 raise ValueError(f"expected the counts of {self._holder_count} holders, got {len(final_holder_counts)}")
             hides_rows |= ~np.isin(counts - final_holder_counts, (1, 2)).any(axis=0)

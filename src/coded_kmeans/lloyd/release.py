@@ -10,7 +10,7 @@ import msgspec
 
 from coded_kmeans.circuits.library import build_one_or_two_circuit
 from coded_kmeans.coding.group import LANE_COUNT
-from coded_kmeans.lloyd.parameters import DEFAULT_MINIMUM_RELEASE_SIZE, JobParameters
+from coded_kmeans.lloyd.parameters import DEFAULT_MINIMUM_RELEASE_SIZE, RELEASE_MARGIN_BITS, JobParameters
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
@@ -30,10 +30,15 @@ class ReleaseRule(msgspec.Struct, frozen=True):
 
 
 def choose_release_rule(parameters: JobParameters, holder_count: int, iteration: int) -> ReleaseRule:
-    """Return the rule of the update that computes the centers of `iteration`, if `holder_count` holders have rows."""
-    size = parameters.get_release_size(holder_count)
-    unconditional_size = max(size, 1 << parameters.precision_bits) if min(size, holder_count) > 1 else size
-    if iteration == parameters.iteration_count and size < unconditional_size:
+    """Return the rule of the update that computes the centers of `iteration`, if `holder_count` holders have rows.
+
+    A release size of at least `2**precision_bits` must hide one row between any two jobs, so it gets the margin too.
+    """
+    size, level_count = parameters.get_release_size(holder_count), 1 << parameters.precision_bits
+    if min(size, holder_count) <= 1:
+        return ReleaseRule(size, size)
+    unconditional_size = max(size, level_count << RELEASE_MARGIN_BITS if parameters.has_release_margin else level_count)
+    if iteration == parameters.iteration_count and size < level_count:
         return ReleaseRule(size, unconditional_size, holder_count)
     return ReleaseRule(unconditional_size, unconditional_size)
 
@@ -42,7 +47,7 @@ def choose_size_step_bits(parameters: JobParameters, holder_count: int) -> int:
     """Return the `size_step_bits` of `build_rate_circuit`: 0 if the job releases centers that reveal rows anyway.
 
     The shift of a center between two jobs, times the cluster's size, is the row in which they differ. So a size says
-    little more than how many times the cluster has the `2**precision_bits` rows that hide this shift (leak).
+    little more than how many times the cluster has the `2**precision_bits` rows that blur this shift (leak).
     """
     return parameters.precision_bits if min(parameters.get_release_size(holder_count), holder_count) > 1 else 0
 

@@ -89,7 +89,7 @@ def compute_reference(
     seeding_version: Annotated[
         int,
         typer.Option(
-            min=1, max=SEEDING_VERSION, help="Of the job: 2 if release 0.4.0 created it, 1 if an earlier one did."
+            min=1, max=SEEDING_VERSION, help="Of the job: 3 if release 0.5.0 created it, 2 for 0.4.0, 1 before that."
         ),
     ] = SEEDING_VERSION,
     holder_list: Annotated[

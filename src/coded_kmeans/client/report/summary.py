@@ -213,7 +213,7 @@ def _describe_centers(report: Report) -> list[str]:
     if any(each.withheld_center_count for each in report.convergence[: report.iteration - report.is_final]):
         notes.append(
             "A shift is known only if both iterations released the center. With several holders, iterations before "
-            "the final one release only centers of at least 2**precision_bits rows."
+            "the final one release only centers of at least 64 * 2**precision_bits rows."
         )
     if report.withheld_clusters:
         notes.append(
