@@ -21,7 +21,7 @@ from coded_kmeans.net.peer_certificates import SERIAL_RANDOM_BITS
 from coded_kmeans.net.signatures import create_signature
 from coded_kmeans.net.signatures import load_certificates as load_certificates
 from coded_kmeans.net.signatures import load_key as load_key
-from coded_kmeans.storage.files import write_private_file
+from coded_kmeans.storage.files import create_directory, write_file, write_private_file
 
 MAXIMUM_CLOCK_SKEW = datetime.timedelta(days=1)
 VALIDITY_PERIOD = datetime.timedelta(days=3650)
@@ -163,11 +163,11 @@ def _write_key_pair(
     certificate: x509.Certificate, private_key: ec.EllipticCurvePrivateKey, certificate_path: Path, key_path: Path
 ) -> None:
     write_key(private_key, key_path)
-    certificate_path.parent.mkdir(parents=True, exist_ok=True)
-    certificate_path.write_bytes(certificate.public_bytes(serialization.Encoding.PEM))
+    create_directory(certificate_path.parent)
+    write_file(certificate_path, certificate.public_bytes(serialization.Encoding.PEM))
 
 
 def write_key(private_key: ec.EllipticCurvePrivateKey, path: Path) -> None:
     encoding, key_format = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
-    path.parent.mkdir(parents=True, exist_ok=True)
+    create_directory(path.parent)
     write_private_file(path, private_key.private_bytes(encoding, key_format, serialization.NoEncryption()))

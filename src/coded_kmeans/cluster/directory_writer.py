@@ -37,7 +37,7 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.service.configuration_file import STORED_SUFFIX, write_configuration_file
-from coded_kmeans.storage.files import open_atomic_file
+from coded_kmeans.storage.files import create_directory, write_file
 
 _ROOT = Path("../..")
 """The cluster directory or bundle, relative to a process directory."""
@@ -130,7 +130,7 @@ def write_cluster(
 
     # Written last: a directory with a cluster.toml is complete.
     public_directory = directory / "profiles" / layout.public_directory
-    public_directory.mkdir(exist_ok=True)
+    create_directory(public_directory)
     write_config(public_directory / "cluster.toml", cluster)
     for root in {public_directory, *(each.root for each in (*layout.workers, *layout.coordinators, *layout.members))}:
         copy_public_file(directory / "ca.crt", root)
@@ -187,10 +187,10 @@ def check_minimum(name: str, value: int | None, minimum: int) -> None:
 def _claim_directory(directory: Path) -> None:
     """Of two concurrent calls, only one creates `profiles`."""
     try:
-        directory.mkdir(parents=True, exist_ok=True)
+        create_directory(directory)
         if any(directory.iterdir()):
             raise InvalidInputError(f"cluster directory {directory} is not empty")
-        (directory / "profiles").mkdir(mode=0o700)
+        create_directory(directory / "profiles", 0o700, exist_ok=False)
     except OSError as error:
         raise InvalidInputError(f"cannot create cluster directory {directory}: {error.strerror}") from error
 
@@ -218,11 +218,11 @@ def _create_process(
 ) -> tuple[Path, dict[str, Any]]:
     """Create a process's directory and key. Return the directory and the configuration fields of all processes."""
     process_directory = endpoint.root / kind / identity.name
-    process_directory.mkdir(mode=0o700, parents=True)
+    create_directory(process_directory, 0o700, exist_ok=False)
     if endpoint.data_root:
         data_directory = endpoint.data_root / kind / identity.name
     else:
-        (process_directory / data_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_directory(process_directory / data_directory, 0o700)
     if authority:
         hosts = list_certificate_hosts(endpoint.address)
         authority.issue(identity, process_directory / "identity.crt", process_directory / "identity.key", hosts=hosts)
@@ -266,21 +266,14 @@ def update_config(path: Path, **changes: str | list[str]) -> bool:
     """Set these keys of a TOML file, and return whether it has changed."""
     fields = msgspec.toml.decode(path.read_bytes())
     if is_changed := bool(fields | changes != fields):
-        with open_atomic_file(path) as file:
-            file.write(msgspec.toml.encode(fields | changes))
+        write_file(path, msgspec.toml.encode(fields | changes))
     return is_changed
 
 
 def copy_public_file(path: Path, directory: Path) -> None:
     """Copy `path` into `directory`, unless it is already there."""
     if not (directory / path.name).exists():
-        _write_whole_file(directory / path.name, path.read_bytes())
-
-
-def _write_whole_file(path: Path, content: bytes) -> None:
-    """A killed process leaves no partial file. Unlike `open_atomic_file`, it does not wait for the disk."""
-    (temporary_path := path.with_name(f".{path.name}.tmp")).write_bytes(content)
-    temporary_path.replace(path)
+        write_file(directory / path.name, path.read_bytes())
 
 
 def encode_config(config: Config) -> bytes:
@@ -290,4 +283,4 @@ def encode_config(config: Config) -> bytes:
 
 
 def write_config(path: Path, config: Config) -> None:
-    _write_whole_file(path, encode_config(config))
+    write_file(path, encode_config(config))

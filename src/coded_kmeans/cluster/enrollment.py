@@ -1,7 +1,6 @@
 """Certificates from signing requests, for a profile or a bundle. A private key never leaves its host."""
 
 import datetime
-import os
 import re
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,7 +18,7 @@ from coded_kmeans.cluster.etcd import MemberConfig
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_key_revocation_id
-from coded_kmeans.storage.files import write_private_file
+from coded_kmeans.storage.files import rename_path, write_file, write_private_file
 
 _REQUEST_PATTERN = re.compile(rb"-----BEGIN CERTIFICATE REQUEST-----.*?-----END CERTIFICATE REQUEST-----", re.DOTALL)
 
@@ -121,8 +120,8 @@ def install_certificates(target: Path, certificate_path: Path) -> list[Path]:
             if credential.identity.role == "holder" and credential.private_key.exists():
                 fingerprint_key = load_fingerprint_key(credential.private_key)
                 write_private_file(get_fingerprint_key_path(credential.private_key), fingerprint_key)
-            os.replace(credential.pending_key, credential.private_key)
-        credential.certificate.write_bytes(certificate.public_bytes(Encoding.PEM))
+            rename_path(credential.pending_key, credential.private_key)
+        write_file(credential.certificate, certificate.public_bytes(Encoding.PEM))
     return replaced_paths
 
 
@@ -130,7 +129,7 @@ def _copy_replaced_certificate(credential: Credential, certificate: x509.Certifi
     """Return None unless the installed certificate has another key than `certificate`."""
     try:
         installed = certificates.load_certificates(credential.certificate)[0]
-    except InvalidInputError:  # None is installed, or an interrupted call has truncated it after the copy.
+    except InvalidInputError:  # None is installed, or it is damaged.
         return None
     if installed.public_key() == certificate.public_key():
         return None

@@ -27,6 +27,7 @@ from coded_kmeans.net.addresses import (
     parse_address,
     route_address,
 )
+from coded_kmeans.storage.files import rename_path
 
 REQUEST_TIMEOUT_SECONDS = 10.0
 CONNECT_TIMEOUT_SECONDS = 2.0
@@ -65,7 +66,7 @@ class MemberConfig(Credentials, frozen=True, kw_only=True):
         archive_path, discarded_path = (self.data_directory / name for name in ("before-upgrade", "discarded"))
         shutil.rmtree(discarded_path, ignore_errors=True)
         if (path := self.data_directory / "member").exists():
-            path.rename(archive_path if should_archive and not archive_path.exists() else discarded_path)
+            rename_path(path, archive_path if should_archive and not archive_path.exists() else discarded_path)
         shutil.rmtree(discarded_path, ignore_errors=True)
 
 

@@ -31,6 +31,7 @@ from coded_kmeans.cluster.etcd_peers import (
 from coded_kmeans.cluster.process import LocalProcess
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.net.addresses import route_address
+from coded_kmeans.storage.files import write_file
 from coded_kmeans.storage.mounts import check_mount_point
 
 MEMBER_TIMEOUT_SECONDS = 10.0
@@ -99,7 +100,7 @@ class MemberSupervisor:
         """Refuse an unsupported etcd at the first start. If every member is local and empty, start a new store."""
         if self._members and not self._marker_path.exists():
             find_etcd()
-            self._marker_path.write_text(_MARKER_TEXT)
+            write_file(self._marker_path, _MARKER_TEXT.encode())
         empty_members = [each for each in self._members if not (each.process.is_alive() or each.config.has_data())]
         if empty_members and len(empty_members) == len(empty_members[0].config.endpoints):
             token = secrets.token_hex(16)
@@ -140,7 +141,7 @@ class MemberSupervisor:
         if self._members and all(each.config.index in serving_indexes for each in self._members):
             with suppress(OSError):
                 if self._is_upgrading():
-                    self._marker_path.write_text(_MARKER_TEXT)
+                    write_file(self._marker_path, _MARKER_TEXT.encode())
         if serving_indexes:
             self._import_audit_logs()
         return self._errors

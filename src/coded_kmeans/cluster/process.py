@@ -19,6 +19,7 @@ import msgspec
 import psutil
 
 from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.storage.files import create_directory
 
 ProcessState: TypeAlias = Literal["running", "paused", "stopped"]
 
@@ -56,7 +57,7 @@ class LocalProcess:
         """Start `command` in `process_group`, or in a new session if that is None. The process must not be alive."""
         # etcd would send its peer traffic, and its gateway's requests to itself, through a proxy of the environment.
         environment = {name: value for name, value in os.environ.items() if name.lower() not in _PROXY_VARIABLES}
-        self.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_directory(self.data_directory, 0o700)
         with self.pid_path.open("w+b") as pid_file, self.log_path.open("ab") as log_file:
             fcntl.flock(pid_file, fcntl.LOCK_EX)
             return subprocess.Popen(

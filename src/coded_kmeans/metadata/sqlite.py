@@ -14,7 +14,6 @@ from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.metadata.interface import Entry, KeyRange
 from coded_kmeans.metadata.keys import check_transaction, get_key_range
 from coded_kmeans.metadata.sqlite_files import (
-    create_missing_path,
     fence_database,
     is_fenced,
     lock_database,
@@ -22,6 +21,7 @@ from coded_kmeans.metadata.sqlite_files import (
     remove_log,
     replace_fenced_database,
 )
+from coded_kmeans.storage.files import create_missing_path
 
 SCHEMA_VERSION = 1
 

@@ -9,10 +9,10 @@ import fcntl
 import os
 import sqlite3
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from pathlib import Path
 
-from coded_kmeans.storage.files import sync_directory
+from coded_kmeans.storage.files import create_missing_path, sync_directory
 
 _FENCE_SUFFIX, _COPY_SUFFIX = ".fence", ".successor"
 
@@ -27,18 +27,6 @@ def read_file_ids(path: Path) -> list[tuple[int, int]] | None:
         return [(each.st_dev, each.st_ino) for each in (path.stat(), _add_suffix(path, "-wal").stat())]
     except OSError:
         return None
-
-
-def create_missing_path(path: Path, is_directory: bool = False) -> None:
-    """A command that runs as root must leave nothing that the owner of the parent directory cannot open."""
-    with suppress(FileExistsError):
-        if is_directory:
-            path.mkdir(mode=0o700, parents=True)
-        else:
-            path.touch(mode=0o644, exist_ok=False)
-        if os.geteuid() == 0:
-            with suppress(OSError):  # The file system may have no owners.
-                os.lchown(path, (status := path.parent.stat()).st_uid, status.st_gid)
 
 
 @contextmanager

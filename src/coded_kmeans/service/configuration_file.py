@@ -16,7 +16,7 @@ from coded_kmeans.api.config import ClusterConfig, ServiceConfig, WorkerConfig, 
 from coded_kmeans.api.configuration import RESTORE_HINT, Configuration, ConfigurationError
 from coded_kmeans.api.signed_configuration import check_signature, encode_configuration, select_later_configuration
 from coded_kmeans.errors import CodedKMeansError
-from coded_kmeans.storage.files import open_atomic_file, sync_directory
+from coded_kmeans.storage.files import write_file
 
 FORMAT_VERSION = 1
 STORED_SUFFIX = ".stored"
@@ -115,14 +115,12 @@ def load_cluster(
 def mark_retired(process_directory: Path) -> None:
     """Keep `cluster up` from starting the process again."""
     with contextlib.suppress(OSError):
-        (process_directory / RETIRED_FILE_NAME).touch()
+        write_file(process_directory / RETIRED_FILE_NAME, b"")
 
 
 def write_configuration_file(path: Path, index: int, configuration: Configuration, signed: bytes = b"") -> None:
     line = msgspec.json.encode(_Content(FORMAT_VERSION, index, (configuration,), signed.decode()))
-    with open_atomic_file(path) as file:
-        file.write(_append_checksum(line))
-    sync_directory(path.parent)
+    write_file(path, _append_checksum(line))
 
 
 def _append_checksum(line: bytes) -> bytes:

@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import ctypes
 import gc
 import json
 import logging
 import resource
 import signal
+import sys
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
@@ -22,6 +24,8 @@ from coded_kmeans.net.resolver import resolve_host
 from coded_kmeans.service.monitoring import MonitoredService
 
 THREAD_COUNT = 8
+PR_SET_DUMPABLE = 4
+"""From <linux/prctl.h>."""
 _EXPECTED_ERRORS = (CodedKMeansError, OSError)
 
 
@@ -68,6 +72,8 @@ def run_service(process_name: str, serve: Callable[[], Awaitable[None]]) -> None
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core dump would put shares and pads on disk.
+    if sys.platform == "linux":  # It ignores that limit if `kernel.core_pattern` is a pipe.
+        ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, ctypes.c_ulong(0))
 
     async def serve_until_signal() -> None:
         loop = asyncio.get_running_loop()

@@ -1,9 +1,9 @@
-"""Atomic replacement of files, and durability of directory entries."""
+"""Atomic and durable writes. Every file and directory that a later start needs is written through this module."""
 
 import os
 import secrets
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -29,11 +29,56 @@ def create_synced_file(path: Path, mode: int = 0o666) -> Iterator[BinaryIO]:
         os.fsync(file.fileno())
 
 
-def write_private_file(path: Path, content: bytes) -> None:
-    """Replace `path` atomically and durably, with mode 0600."""
-    with open_atomic_file(path, 0o600) as file:
+def write_file(path: Path, content: bytes, mode: int = 0o666, owner_path: Path | None = None) -> None:
+    """Replace `path` atomically and durably. It gets the owner of `owner_path`, by default of the replaced file."""
+    with open_atomic_file(path, mode) as file:
         file.write(content)
+        _copy_owner(owner_path or path, file.fileno())
     sync_directory(path.parent)
+
+
+def write_private_file(path: Path, content: bytes) -> None:
+    write_file(path, content, 0o600)
+
+
+def append_file(path: Path, content: bytes) -> None:
+    with path.open("ab") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+    sync_directory(path.parent)
+
+
+def rename_path(source: Path, target: Path) -> None:
+    """Replace `target` durably by `source`, which is in the same directory."""
+    source.replace(target)
+    sync_directory(target.parent)
+
+
+def create_directory(path: Path, mode: int = 0o777, exist_ok: bool = True) -> None:
+    """Create `path` and its missing parents durably. Only `path` gets `mode`."""
+    missing_paths = [each for each in (path, *path.parents) if not each.exists()]
+    path.mkdir(mode, parents=True, exist_ok=exist_ok)
+    for each in missing_paths:
+        sync_directory(each.parent)
+
+
+def create_missing_path(path: Path, is_directory: bool = False) -> None:
+    """Create an empty file or a private directory, with the owner of its parent."""
+    with suppress(FileExistsError):
+        if is_directory:
+            create_directory(path, 0o700, exist_ok=False)
+        else:
+            path.touch(mode=0o644, exist_ok=False)
+        _copy_owner(path.parent, path)
+
+
+def _copy_owner(source: Path, target: Path | int) -> None:
+    """A command that runs as root must leave nothing that the service's user cannot open."""
+    if os.geteuid() == 0:
+        with suppress(OSError):  # `source` may be missing, and the file system may have no owners.
+            status = source.stat()
+            os.chown(target, status.st_uid, status.st_gid, follow_symlinks=isinstance(target, int))
 
 
 def sync_directory(directory: Path) -> None:

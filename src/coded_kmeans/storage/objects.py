@@ -21,7 +21,7 @@ from pathlib import Path
 import xxhash
 
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
-from coded_kmeans.storage.files import create_synced_file, sync_directory
+from coded_kmeans.storage.files import create_directory, create_synced_file, sync_directory
 from coded_kmeans.storage.mounts import find_mount_point, is_file_system_root, is_volume_absent, list_sharing_workers
 from coded_kmeans.storage.reserve import DiskReserve
 
@@ -258,7 +258,7 @@ class ObjectStore:
 
     def _lock_directory(self) -> os.stat_result:
         with self._directory_lock:
-            self._directory.mkdir(parents=True, exist_ok=True)
+            create_directory(self._directory)
             self.close()
             self._descriptor = os.open(self._directory, os.O_RDONLY | os.O_DIRECTORY)
             try:

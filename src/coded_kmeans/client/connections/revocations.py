@@ -7,6 +7,7 @@ from pathlib import Path
 
 from coded_kmeans.client.connections.state_files import list_state_paths
 from coded_kmeans.net.peer_certificates import PeerCertificates
+from coded_kmeans.storage.files import append_file, create_missing_path
 
 logger = logging.getLogger(__name__)
 
@@ -20,9 +21,9 @@ def _append_ids(paths: list[Path], revocation_ids: list[str]) -> None:
     failures = []
     for path in paths:
         try:
-            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            with path.open("a", encoding="ascii", errors="replace") as file:
-                file.write("".join(f"\n{revocation_id}" for revocation_id in revocation_ids))
+            create_missing_path(path.parent, is_directory=True)
+            create_missing_path(path)
+            append_file(path, "".join(f"\n{each}" for each in revocation_ids).encode("ascii", "replace"))
             return
         except OSError as error:
             failures.append(f"{path}: {error.strerror}")

@@ -5,7 +5,7 @@ import os
 from pathlib import Path
 
 from coded_kmeans.errors import CodedKMeansError
-from coded_kmeans.storage.files import write_private_file
+from coded_kmeans.storage.files import create_missing_path, write_file
 
 
 def list_state_paths(path: Path) -> list[Path]:
@@ -24,8 +24,8 @@ def write_state_file(path: Path, content: bytes) -> None:
     failures = []
     for each in list_state_paths(path):
         try:
-            each.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            write_private_file(each, content)
+            create_missing_path(each.parent, is_directory=True)
+            write_file(each, content, 0o600, owner_path=each.parent)
             return
         except OSError as error:
             failures.append(f"{each}: {error.strerror}")
