@@ -15,6 +15,13 @@ FULL_DISKS_CAUSE = "of free disk, which workers"
 """Part of the message of a RefusedError. `participate` then repeats its upload."""
 MAXIMUM_NAME_LENGTH = 255
 Name: TypeAlias = Annotated[str, msgspec.Meta(min_length=1, max_length=MAXIMUM_NAME_LENGTH)]
+ContentDigest: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{32}){1,2}\Z")]
+"""A MAC of the features. In a job with outcomes, a MAC of the whole rows follows, except in release 0.5.0."""
+
+
+def get_feature_digest(content_digest: str | None) -> str | None:
+    """Return the part that identifies duplicates: a holder's records must not count twice under other outcomes."""
+    return content_digest and content_digest[:32]
 
 
 class UploadReceipt(Message, frozen=True):
@@ -65,7 +72,7 @@ class BeginUpload(Message, frozen=True):
     """From UploadSettings read at the start of the upload. A later withdrawal of `name` invalidates the request."""
     column_digest: Token | None = None
     """Of the ordered column names, if the rows are from tables and the job has no `feature_names`."""
-    content_digest: Token | None = None
+    content_digest: ContentDigest | None = None
     """As `fingerprint`, without name and row order. It shows only whether a holder's uploads to a job are equal."""
     allow_duplicate: bool = False
     minimums: HolderMinimums = NO_MINIMUMS

@@ -7,18 +7,19 @@ import asyncio
 import contextlib
 import errno
 import logging
+import math
 import os
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime
 from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING, NoReturn
 
 import msgspec
 
-from coded_kmeans.api.job_references import NIGHT_SECONDS, describe_job, parse_job_reference
+from coded_kmeans.api.job_references import NIGHT_SECONDS, compute_job_date, describe_job, parse_job_reference
 from coded_kmeans.api.requests import JobStatus, JobSummary
 from coded_kmeans.api.upload_requests import (
     FULL_DISKS_CAUSE,
@@ -134,7 +135,10 @@ class Participation:
         """Return False if a repetition may succeed: the job was deleted, the storage failed, or valid files vanished.
 
         The required record count keeps a repetition from uploading the remaining parts.
+        Also return False after a receipt, because InvalidInputError means that nothing was saved.
         """
+        if self._receipt is not None:
+            return False
         if isinstance(error, NotFoundError):
             return self._job_id is None
         cause = _find_system_error(error)
@@ -155,7 +159,7 @@ class Participation:
             await run_callback(self.on_receipt, self._receipt)
         self._activity = f"waiting for the end of job {self._job_id}, which has the upload"
         await self._wait_for_success(self._upload)
-        self._activity = f"downloading the result of job {self._job_id}"
+        self._activity = f"downloading the result of job {self._job_id}, which has upload {self._receipt.name!r}"
         result = await self.client.download(self._job_id)
         name = await self.client.verify_result(
             result, self.data, output_directory=self.output_directory, id_column=self.id_column
@@ -169,7 +173,7 @@ class Participation:
     async def _wait_for_job_creation(self) -> JobSummary:
         if (reference := parse_job_reference(self.reference)) is None:
             return await self.client.find_job(self.reference)
-        previous_job_id, comparison_time, loop = None, 0.0, asyncio.get_running_loop()
+        previous_job_id, comparison_time, replacement_check_time, loop = None, 0.0, 0.0, asyncio.get_running_loop()
         delays = generate_backoff_delays(MAXIMUM_POLL_INTERVAL_SECONDS, POLL_BACKOFF_FACTOR)
         comparison_delays = generate_backoff_delays(MAXIMUM_RETRY_INTERVAL_SECONDS)
         while True:
@@ -177,6 +181,10 @@ class Participation:
             is_past_date = reference.job_date is not None and reference.job_date < today
             with contextlib.suppress(*([] if is_past_date else [NotFoundError])):
                 job = await self.client.find_job(self.reference, action="participate")
+                if job.state == "cancelled" and loop.time() >= replacement_check_time:
+                    if replaced_job := await self._find_replaced_job(job, reference.job_date):
+                        return replaced_job
+                    replacement_check_time = loop.time() + next(comparison_delays)
                 if is_past_date or job.state == "open":
                     return job
                 if job.state != "cancelled" and job.job_id != previous_job_id and loop.time() >= comparison_time:
@@ -193,6 +201,21 @@ class Participation:
                     self._scans.clear()  # The files may change during the wait.
             await asyncio.sleep(next(delays))
 
+    async def _find_replaced_job(self, replacement: JobSummary, job_date: date | None) -> JobSummary | None:
+        """Return a started job with these rows that had not ended when the cancelled `replacement` was created."""
+        for job in reversed(await self.client.list_jobs()):
+            if (
+                job.state in ("running", "succeeded")
+                and job.created_at < replacement.created_at < (job.ended_at or math.inf)
+                and _is_same_night(job, replacement.created_at)
+                and await self._has_saved_rows([job], replacement.name)
+            ):
+                summary = await self.client.find_job(job.job_id)
+                if job_date in (None, compute_job_date(summary)):
+                    return summary
+        self._scans.clear()  # The files may change during the wait.
+        return None
+
     async def _has_previous_export(self, job_id: str) -> bool:
         """Return whether the closed job has other rows in place of these, which are then meant for the next job.
 
@@ -202,7 +225,12 @@ class Participation:
         has_predecessor = any(
             name in (None, each.name) or not (self.name or each.has_explicit_name) for each in uploads
         )
-        return has_predecessor and await self._find_equal_upload(job_id, uploads) is None
+        if not has_predecessor:
+            return False
+        # Rows in another order cannot get this job's labels, and only `allow_unchanged` admits them to the next one.
+        is_equal = self.uploader.has_same_ordered_rows if self.allow_unchanged else self.uploader.has_same_rows
+        rows = await self._scan_job_rows(job_id)
+        return not any(is_equal(job_id, each, rows) for each in uploads)
 
     async def _list_uploads(self, job_id: str) -> list[StoredUpload]:
         """Include the unfinished uploads that can still be saved."""
@@ -235,13 +263,15 @@ class Participation:
                 pass
         status, uploads = await self.client.get_status(job_id), await self._list_uploads(job_id)
         equal_upload = await self._find_equal_upload(job_id, uploads)
-        if equal_upload and self.name is None and equal_upload.name != upload.request.name:
+        may_rename = self.name is None or not (self.allow_duplicate or any(each.name == self.name for each in uploads))
+        if equal_upload and may_rename and equal_upload.name != upload.request.name:
             upload = await self.uploader.scan_rows(job_id, self.data, equal_upload.name, self.allow_duplicate)
         is_saved = equal_upload and any(each.name == equal_upload.name for each in status.uploads)
         if not is_saved and not self.allow_unchanged:  # In any state, because a restore can undo an unconfirmed seal.
             try:
                 await self._check_rows_are_new(status, upload.rows, is_resumed=equal_upload is not None)
             except InvalidInputError as error:
+                status = await self.client.get_status(job_id)  # The check may have waited for another job.
                 if status.state == "open":
                     raise
                 if equal_upload is None:
@@ -298,7 +328,7 @@ class Participation:
         previous_jobs = await self._list_previous_jobs(earlier_jobs)
         previous_time = min((job.created_at for job in previous_jobs[1:]), default=0.0)  # Not any name's upload.
         for job in jobs:
-            cause, is_replaced = None, False
+            cause, has_waited = None, False
             try:
                 if job in previous_jobs and (
                     upload := await self._find_equal_upload(job.job_id, await self.client.list_uploads(job.job_id))
@@ -311,7 +341,7 @@ class Participation:
                 ):
                     cause = "the rows equal those of an upload that was excluded from"
                 if cause:
-                    is_replaced = await self._wait_for_replacement(job, status)
+                    has_waited = await self._wait_for_replacement(job, status)
                 elif (
                     job.name == status.name
                     and job.withdrawal_count
@@ -331,8 +361,8 @@ class Participation:
                 # Otherwise that job has just been deleted, or has other features or bounds.
                 if not isinstance(error, NotFoundError) and not self._is_input_at_fault(error):
                     raise
-            if is_replaced:
-                await self._check_rows_are_new(status, rows, is_resumed)
+            if has_waited:
+                await self._check_rows_are_new(await self.client.get_status(status.job_id), rows, is_resumed)
                 return
             if cause:
                 raise InvalidInputError(
@@ -341,23 +371,18 @@ class Participation:
                 )
 
     async def _wait_for_replacement(self, job: JobStatus, current: JobStatus) -> bool:
-        """Return whether `job`, if it is of the same night and has not ended, fails, is cancelled or is deleted.
-
-        An operator may create the replacement `current` first. Once that is sealed or has ended, it accepts no rows.
-        """
-        if current.sealed_at is not None or current.state in ENDED_STATES:
-            return False
-        start_time = job.sealed_at or job.cutoff
-        if job.state in ENDED_STATES or start_time is None or abs(current.created_at - start_time) >= NIGHT_SECONDS:
+        """Wait while `current` may still replace `job`, and both exist. Return whether there was a wait."""
+        if not _may_be_replaced(job, current):
             return False
         logger.warning("%s has these rows; waiting for its end, since a newer job may replace it", describe_job(job))
         activity, self._activity = self._activity, f"waiting for the end of job {job.job_id}, which has these rows"
         delays = generate_backoff_delays(MAXIMUM_POLL_INTERVAL_SECONDS, POLL_BACKOFF_FACTOR)
         with contextlib.suppress(NotFoundError):
-            while (job := await self.client.get_status(job.job_id)).state not in ENDED_STATES:
+            while _may_be_replaced(job, current):
                 await asyncio.sleep(next(delays))
+                job, current = [await self.client.get_status(each.job_id) for each in (job, current)]
         self._activity = activity
-        return job.state != "succeeded"
+        return True
 
     async def _store_upload(self, upload: ScannedUpload) -> UploadReceipt:
         """A closed job still answers for an upload that it has, or that it is validating."""
@@ -439,6 +464,18 @@ def _raise_closed_job_error(status: JobStatus, error: CodedKMeansError) -> NoRet
     if status.sealed_at is None:
         raise UnavailableError(f"{describe_job(status)} is closed and has not started yet") from error
     raise MissedCutoffError(f"missed the cutoff: {describe_job(status)} closed without these rows") from error
+
+
+def _is_same_night(job: JobStatus, creation_time: float) -> bool:
+    """Return whether `job` starts within NIGHT_SECONDS of another job's `creation_time`."""
+    start_time = job.sealed_at or job.cutoff
+    return start_time is not None and abs(creation_time - start_time) < NIGHT_SECONDS
+
+
+def _may_be_replaced(job: JobStatus, current: JobStatus) -> bool:
+    """An operator may create the replacement `current` before `job` ends. Once it is sealed, it accepts no rows."""
+    are_unfinished = job.state not in ENDED_STATES and current.state not in ENDED_STATES
+    return are_unfinished and current.sealed_at is None and _is_same_night(job, current.created_at)
 
 
 def _is_replaced(job: JobStatus, current: JobStatus) -> bool:

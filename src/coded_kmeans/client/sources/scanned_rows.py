@@ -52,26 +52,29 @@ class UploadScan:
         self._is_comparing_sources = len(sources) > 1 and not allow_duplicate
         self.row_counts = dict.fromkeys((source.name for source in sources), 0)
         self.clipped_counts, self.null_counts = np.zeros((2, parameters.feature_count), np.int64)
-        self.hash_sum = np.zeros(HASH_WORD_COUNT, np.uint64)
+        self.feature_hash_sum, self.row_hash_sum = np.zeros((2, HASH_WORD_COUNT), np.uint64)
+        """The latter includes the outcomes, and stays 0 in a job without any."""
 
     @property
     def row_count(self) -> int:
         return sum(self.row_counts.values())
 
     def read_chunks(self) -> Iterator[NDArray[np.uint32]]:
-        """Yield the quantized rows with their outcomes. Rows that differ only in those count as the same."""
+        """Yield the quantized rows with their outcomes. Sources that differ only in those are duplicates."""
         names_by_digest: dict[bytes, str] = {}
         for source in self._sources:
-            hash_sum, transformer = np.zeros_like(self.hash_sum), create_transformer(source, self._parameters)
+            hash_sum, transformer = np.zeros_like(self.feature_hash_sum), create_transformer(source, self._parameters)
             for rows, quantized_rows in _quantize_source(source, transformer, self._parameters):
                 self.row_counts[source.name] += len(rows)
                 if self._parameters.clip:
                     self.clipped_counts += _count_clipped_values(rows, self._parameters)
                 hash_sum += sum_row_hashes(quantized_rows[:, : self._parameters.feature_count])
+                if self._parameters.outcome_names:
+                    self.row_hash_sum += sum_row_hashes(quantized_rows)
                 yield quantized_rows
             if self._parameters.transforms:
                 self.null_counts += transformer.null_counts
-            self.hash_sum += hash_sum
+            self.feature_hash_sum += hash_sum
             if (digest := hash_sum.tobytes()) in names_by_digest:
                 raise InvalidInputError(
                     f"{names_by_digest[digest]} and {source.name} have the same rows, which would count twice; "
@@ -109,7 +112,8 @@ class ScannedRows:
     null_value_count: int
     digests: list[bytes] = field(repr=False)
     """The digest at the end of each chunk. The last one depends on no name and on no chunk or file boundary."""
-    unordered_digest: bytes = field(repr=False)
+    unordered_digests: list[bytes] = field(repr=False)
+    """Of the features, and in a job with outcomes also of the whole rows."""
 
     @classmethod
     async def scan_sources(
@@ -121,11 +125,12 @@ class ScannedRows:
         while (digest := await asyncio.to_thread(lambda: next(chunk_digests, None))) is not None:
             digests.append(digest)
         counts = scan.row_count, int(scan.clipped_counts.sum()), int(scan.null_counts.sum())
-        return cls(sources, parameters, *counts, digests, scan.hash_sum.astype("<u8").tobytes())
+        hash_sums = [scan.feature_hash_sum, *([scan.row_hash_sum] if parameters.outcome_names else [])]
+        return cls(sources, parameters, *counts, digests, [each.astype("<u8").tobytes() for each in hash_sums])
 
     def compute_content_fingerprint(self, key: bytes, job_id: str) -> str:
-        """Return a MAC of the quantized rows that, unlike `compute_fingerprint`, ignores their order and the name."""
-        return compute_mac(key, "content", job_id, self.unordered_digest)
+        """Return the ContentDigest. Unlike `compute_fingerprint`, it ignores the row order and the name."""
+        return "".join(compute_mac(key, "content", job_id, digest) for digest in self.unordered_digests)
 
     def read_segments(self, segment_row_count: int) -> Iterator[NDArray[np.uint32]]:
         """Yield the quantized rows again, raising before the first segment that differs from the scan.

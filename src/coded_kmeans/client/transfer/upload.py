@@ -27,6 +27,7 @@ from coded_kmeans.api.upload_requests import (
     UploadReceipt,
     UploadSettings,
     ValidationPending,
+    get_feature_digest,
 )
 from coded_kmeans.client.callbacks import run_callback
 from coded_kmeans.client.connections.session import ProgressCallback, Session
@@ -115,18 +116,19 @@ class Uploader:
     def _compute_array_name(self, job_id: str, rows: ScannedRows) -> str:
         return f"array-{compute_mac(self.fingerprint_key, 'name', job_id, rows.digests[-1])}"
 
-    def compute_digests(self, job_id: str, name: str | None, rows: ScannedRows) -> set[str]:
-        """Return the `content_digest` and the `fingerprint` of an upload. `name` is from `select_upload_name`."""
+    def compute_digests(self, job_id: str, name: str | None, rows: ScannedRows) -> set[str | None]:
+        """Return every digest by which a release records a removed upload. `name` is from `select_upload_name`."""
         key, name = self.fingerprint_key, name or self._compute_array_name(job_id, rows)
-        return {rows.compute_content_fingerprint(key, job_id), compute_fingerprint(key, job_id, name, rows.digests[-1])}
+        digest = rows.compute_content_fingerprint(key, job_id)
+        return {digest, get_feature_digest(digest), compute_fingerprint(key, job_id, name, rows.digests[-1])}
 
     def has_same_rows(self, job_id: str, upload: StoredUpload, rows: ScannedRows) -> bool:
-        """The row order matters only if `upload` has no `content_digest`."""
-        if upload.content_digest is None:
-            return upload.fingerprint == compute_fingerprint(
-                self.fingerprint_key, job_id, upload.name, rows.digests[-1]
-            )
-        return upload.content_digest == rows.compute_content_fingerprint(self.fingerprint_key, job_id)
+        """Compare features and outcomes. The row order matters only if `upload` has no `content_digest` of both."""
+        content_digest = rows.compute_content_fingerprint(self.fingerprint_key, job_id)
+        return upload.content_digest == content_digest or self.has_same_ordered_rows(job_id, upload, rows)
+
+    def has_same_ordered_rows(self, job_id: str, upload: StoredUpload, rows: ScannedRows) -> bool:
+        return upload.fingerprint == compute_fingerprint(self.fingerprint_key, job_id, upload.name, rows.digests[-1])
 
     async def store_rows(self, upload: ScannedUpload, on_progress: ProgressCallback) -> UploadReceipt:
         """Call this within `Session.watch_revocations`. It may be repeated."""

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from coded_kmeans.api.records import Manifest, check_column_digest, describe_excess_batches, find_column_digest
-from coded_kmeans.api.upload_requests import BeginUpload
+from coded_kmeans.api.upload_requests import BeginUpload, get_feature_digest
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.uploads.storage_checks import (
@@ -76,13 +76,13 @@ def check_admission(progress: JobProgress, holder: str, upload: BeginUpload) -> 
     if upload.column_digest:
         expected_digest = progress.column_digest or find_column_digest(each.upload for each in validating)
         check_column_digest(f"upload {name!r}", upload.column_digest, expected_digest)
-    if upload.content_digest and not upload.allow_duplicate:
-        manifest = progress.index.by_content.get((holder, upload.content_digest))
+    if (feature_digest := get_feature_digest(upload.content_digest)) and not upload.allow_duplicate:
+        manifest = progress.index.by_content.get((holder, feature_digest))
         names = [manifest.name] if manifest else []
         names += [
             each.upload.name
             for each in validating
-            if (each.holder, each.upload.content_digest) == (holder, upload.content_digest)
+            if (each.holder, get_feature_digest(each.upload.content_digest)) == (holder, feature_digest)
         ]
         if names:
             raise InvalidInputError(upload.describe_duplicate(names[0]))

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from coded_kmeans.api.holder_minimums import HolderMinimums
 from coded_kmeans.api.record_versions import RecordVersion
 from coded_kmeans.api.records import Manifest, find_column_digest, format_manifest_name
+from coded_kmeans.api.upload_requests import get_feature_digest
 
 
 @dataclass(frozen=True)
@@ -14,7 +15,7 @@ class ManifestIndex:
     by_name: dict[tuple[str, str], Manifest] = field(default_factory=dict)
     """By holder and name."""
     by_content: dict[tuple[str, str | None], Manifest] = field(default_factory=dict)
-    """By holder and content digest."""
+    """By holder and feature digest."""
     upload_counts: Counter[str] = field(default_factory=Counter)
     """By holder."""
     row_counts: Counter[tuple[str, int]] = field(default_factory=Counter)
@@ -35,7 +36,7 @@ class ManifestIndex:
                 row_counts[manifest.holder, segment.group_index] += segment.row_count
         return ManifestIndex(
             self.by_name | {(each.holder, each.name): each for each in manifests},
-            self.by_content | {(each.holder, each.content_digest): each for each in manifests},
+            self.by_content | {(each.holder, get_feature_digest(each.content_digest)): each for each in manifests},
             self.upload_counts + Counter(each.holder for each in manifests),
             row_counts,
             self.column_digest or find_column_digest(manifests),
