@@ -4,10 +4,11 @@ import functools
 from pathlib import Path
 
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, WorkerConfig, load_config, parse_config
+from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.service.configuration_file import ConfigurationFiles
 
 
-def check_stored_configurations(directory: Path) -> ClusterConfig:
+def check_stored_configurations(directory: Path, skips_invalid_processes: bool = False) -> ClusterConfig:
     """Return the latest configuration, or raise ConfigurationError.
 
     Each process repeats the check when it starts, and includes its data directory.
@@ -16,7 +17,12 @@ def check_stored_configurations(directory: Path) -> ClusterConfig:
     clusters = []
     for kind, config_type in (("workers", WorkerConfig), ("coordinators", CoordinatorConfig)):
         for path in sorted((directory / kind).glob("*/config.toml")):
-            config = load_config(path, config_type)
+            try:
+                config = load_config(path, config_type)
+            except InvalidInputError:
+                if skips_invalid_processes:
+                    continue
+                raise
             cluster = parse_cluster(config.cluster.resolve())
             clusters.append(ConfigurationFiles(path, config, cluster, reads_data_directory=False).cluster)
     clusters.insert(0, parse_cluster((directory / "cluster.toml").resolve()))

@@ -89,8 +89,9 @@ class MemberSupervisor:
         self._members: list[_Member] = []
         self._errors: list[Exception] = []
         for process in processes:
-            member = _Member(process, load_config(process.directory / "config.toml", MemberConfig))
-            try:  # The empty mount point of an absent volume is no lost disk.
+            try:
+                member = _Member(process, load_config(process.directory / "config.toml", MemberConfig))
+                # The empty mount point of an absent volume is no lost disk.
                 check_mount_point(member.config.data_directory, process.directory / f"etcd-{process.index}.mount-point")
                 self._members.append(member)
             except CodedKMeansError as error:

@@ -77,7 +77,12 @@ class LocalCluster:
     def check_supervision(self) -> None:
         """Raise ClusterStoppedError if `stop` has followed `begin_supervision`."""
         with self._lock_cluster():
-            pass
+            is_stop_recorded = os.access(self._lock_path, os.W_OK)
+            if not (is_stop_recorded or self.has_live_process()):  # No process could start there either.
+                raise ClusterStoppedError
+
+    def has_live_process(self) -> bool:
+        return any(each.pid is not None for statuses in self.get_processes().values() for each in statuses)
 
     def start(self, detach: bool = True, should_compare_contents: bool = True) -> None:
         """Start every process that is not running, and wait until all listen, except paused ones.
@@ -86,7 +91,7 @@ class LocalCluster:
         to start, the others keep running. After MemberStartError, the caller should not stop them.
         The etcd members are repaired as by `repair_members`.
         """
-        check_stored_configurations(self.directory)
+        check_stored_configurations(self.directory, skips_invalid_processes=True)
         _raise_open_file_limit()
         with self._lock_cluster():
             process_group = None if detach else self._start_watchdog()
@@ -131,7 +136,8 @@ class LocalCluster:
     def stop(self) -> None:
         """Terminate every process, kill those that remain after a timeout, and wait until all have exited."""
         with self._lock_cluster():
-            os.utime(self._lock_path)
+            with suppress(OSError):  # The directory may have become read-only.
+                os.utime(self._lock_path)
             processes = self._load_processes("coordinators") + self._load_processes("workers")
             handles = _stop_processes(processes, signal.SIGTERM)
             # etcd is crash-safe, and on SIGTERM the leader would wait for a successor that is also stopping.
@@ -155,7 +161,13 @@ class LocalCluster:
     def _load_processes(self, kind: str) -> list[LocalProcess]:
         processes = []
         for path in (self.directory / kind).glob("*/config.toml"):
-            config = load_config(path, _CONFIG_TYPES[kind])
+            try:
+                config = load_config(path, _CONFIG_TYPES[kind])
+            except InvalidInputError as error:  # It concerns only the start of this process.
+                if not path.parent.name.isdecimal():
+                    raise
+                processes.append(LocalProcess(path.parent, int(path.parent.name), "", path.parent, error))
+                continue
             data_directory = config.data_directory.resolve()
             processes.append(LocalProcess(path.parent, config.index, config.listen_address, data_directory))
         processes = [each for each in processes if not _is_retired(each) or each.is_alive()]
@@ -163,7 +175,8 @@ class LocalCluster:
 
     @contextmanager
     def _lock_cluster(self) -> Iterator[None]:
-        with self._lock_path.open("a") as lock_file:
+        is_read_only = self._lock_path.exists() and not os.access(self._lock_path, os.W_OK)
+        with self._lock_path.open("r" if is_read_only else "a") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             if self._supervised_stop_time not in (None, self._lock_path.stat().st_mtime_ns):
                 raise ClusterStoppedError
@@ -200,6 +213,8 @@ class LocalCluster:
 
         def advance_process(process: LocalProcess) -> bool:
             """Spawn `process` if necessary. Return whether it is ready, or has learned of its retirement."""
+            if process.config_error:
+                raise process.config_error
             if child := children.get(process):
                 if child.poll() is not None and not _is_retired(process):
                     raise process.create_start_error(f"exited with status {child.returncode}")

@@ -44,6 +44,8 @@ class LocalProcess:
     index: int
     listen_address: str
     data_directory: Path
+    config_error: CodedKMeansError | None = None
+    """Why its `config.toml` cannot be loaded. The address and the data directory are then unknown."""
 
     @property
     def log_path(self) -> Path:

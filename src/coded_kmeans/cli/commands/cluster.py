@@ -142,30 +142,33 @@ def start_cluster(
         raise InvalidInputError("--restart and --detach exclude each other")
     cluster = LocalCluster(directory)
     is_bundle = not (directory / "profiles" / "admin.toml").exists()
-    was_running = _has_live_process(cluster)
-    try:
-        with show_progress("Starting the cluster"):
-            cluster.start(detach=detach)
-            if not is_bundle:
-                wait_until_ready(directory)
-    except MemberStartError as error:  # The workers and coordinators keep running.
-        if detach:
-            raise
-        print(f"error: {error}", file=sys.stderr, flush=True)
-    except BaseException:
-        if not was_running:
-            cluster.stop()
-        raise
-    with suppress(KeyboardInterrupt, ClusterStoppedError):
+    was_running, state = cluster.has_live_process(), "listening" if is_bundle else "ready"
+    with suppress(ClusterStoppedError):
+        if restart:
+            cluster.begin_supervision()
         try:
-            if restart:
-                cluster.begin_supervision()
-            state = ("listening" if any(cluster.get_processes().values()) else "retired") if is_bundle else "ready"
-            print(f"Cluster {format_value(directory)} is {state}" + ("" if detach else "; Ctrl-C stops it"), flush=True)
-            if restart:
-                _supervise_processes(cluster)
-            while not detach and _has_live_process(cluster):
-                time.sleep(FOREGROUND_POLL_SECONDS)
+            with show_progress("Starting the cluster"):
+                cluster.start(detach=detach)
+                if not is_bundle:
+                    wait_until_ready(directory)
+        except BaseException as error:
+            is_member_error = isinstance(error, MemberStartError)  # The workers and coordinators keep running.
+            is_retried = restart and isinstance(error, CodedKMeansError | OSError) and cluster.has_live_process()
+            if not (is_member_error or is_retried or was_running):
+                cluster.stop()
+            if detach or not (is_member_error or is_retried):
+                raise
+            print(f"error: {error}", file=sys.stderr, flush=True)
+            state = state if is_member_error else "partly started"
+        try:
+            with suppress(KeyboardInterrupt):
+                state = "retired" if is_bundle and not any(cluster.get_processes().values()) else state
+                hint = "" if detach else "; Ctrl-C stops it"
+                print(f"Cluster {format_value(directory)} is {state}{hint}", flush=True)
+                if restart:
+                    _supervise_processes(cluster)
+                while not detach and cluster.has_live_process():
+                    time.sleep(FOREGROUND_POLL_SECONDS)
         finally:
             if not detach:
                 cluster.stop()
@@ -261,10 +264,10 @@ def _supervise_processes(cluster: "LocalCluster") -> None:
     """Restart the processes that exit, and repair the etcd members that do not serve, until interrupted."""
     for round_number in itertools.count(1):
         time.sleep(RESTART_DELAY_SECONDS)
-        processes = cluster.get_processes()
-        cluster.check_supervision()
         should_compare_contents = round_number % ROUNDS_PER_CONTENT_COMPARISON == 0
         try:
+            processes = cluster.get_processes()
+            cluster.check_supervision()
             if stopped := [
                 f"{kind}/{each.index}" for kind in processes for each in processes[kind] if each.pid is None
             ]:
@@ -274,7 +277,3 @@ def _supervise_processes(cluster: "LocalCluster") -> None:
                 cluster.repair_members(detach=False, should_compare_contents=should_compare_contents)
         except (CodedKMeansError, OSError) as error:  # The other processes keep running.
             print(f"The restart failed: {error}", file=sys.stderr, flush=True)
-
-
-def _has_live_process(cluster: "LocalCluster") -> bool:
-    return any(process.pid is not None for processes in cluster.get_processes().values() for process in processes)
