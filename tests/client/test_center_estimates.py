@@ -9,6 +9,7 @@ import pytest
 from coded_kmeans import CodedKMeansError, InvalidInputError, JobSpec, Result, load_job
 from coded_kmeans.api.upload_requests import StoredUpload
 from coded_kmeans.client import scoring
+from coded_kmeans.client.output_directory import StagedFiles
 from coded_kmeans.client.saved_result import ESTIMATES_NAME
 from coded_kmeans.client.sources.scanned_rows import RowHasher, compute_fingerprint
 from coded_kmeans.client.sources.source_files import open_sources
@@ -74,7 +75,7 @@ def test_new_rows_of_a_withheld_cluster_get_its_label_and_keep_their_outlier_dis
     assert (table["label"], table["is_center_estimated"]) == ([1] * 93, [True] * 93)
     assert table["own_cluster_fraction"] == [52 / len(ROWS)] * 93
     assert min(table["center_distance"]) > 500
-    assert result.predict(frauds).tolist() == table["label"]
+    assert result.predict(frauds).tolist() == [-1 if each else 1 for each in table["is_label_uncertain"]]
     assert result.compute_distances(frauds).tolist() == table["center_distance"]
 
 
@@ -84,6 +85,7 @@ def test_rows_of_another_holders_withheld_cluster_are_uncertain_and_few_ordinary
     with pytest.warns(UserWarning, match=r"clusters \[3\] have no verified row"):
         labels, is_estimated, is_uncertain = get_columns(result, draw_rows(CENTERS[3], 93))
     assert set(labels) == {0, 2} and is_uncertain.all() and not is_estimated.any()
+    assert set(result.predict(draw_rows(CENTERS[3], 93))) == {-1}
     labels, is_estimated, is_uncertain = get_columns(result, draw_rows(CENTERS[0], 5000, seed=1))
     assert set(labels) == {0} and 0 < is_uncertain.mean() < 0.03 and not is_estimated.any()
 
@@ -117,12 +119,12 @@ def test_rows_between_an_estimate_and_an_overlapping_cluster_are_uncertain():
 @pytest.mark.parametrize(("withheld_cluster", "rows"), [(0, [[200, 200]]), (3, [[500, 200]])])
 def test_tie_with_an_estimate_goes_to_the_lowest_index(withheld_cluster, rows):
     result = create_verified_result(np.array(rows), [withheld_cluster])
-    assert result.predict(np.array([[349, 200], [350, 200], [351, 200]])).tolist() == [0, 0, 3]
+    assert get_columns(result, np.array([[349, 200], [350, 200], [351, 200]]))[0].tolist() == [0, 0, 3]
 
 
 def test_estimates_suffice_if_every_center_is_withheld():
     result = create_verified_result(ROWS, [0, 1, 2, 3])
-    assert result.predict(ROWS).tolist() == result.labels_.tolist()
+    assert get_columns(result, ROWS)[0].tolist() == result.labels_.tolist()
     assert np.isnan(result.compute_distances(ROWS)).all()
 
 
@@ -130,6 +132,19 @@ def test_statistics_do_not_depend_on_the_block_size(monkeypatch):
     expected = create_verified_result(ROWS, [1]).statistics_by_upload
     monkeypatch.setattr(scoring, "BLOCK_VALUE_COUNT", 200)
     assert create_verified_result(ROWS, [1]).statistics_by_upload == expected
+
+
+def test_concurrent_verifications_keep_both_estimates(tmp_path, monkeypatch):
+    def verify_other_upload(files, name):
+        if name == "result.json":  # The first verification has staged everything else, and has published nothing.
+            monkeypatch.undo()
+            verify_rows(create_result(uploads, [1]), uploads, uploads["second"], tmp_path)
+        return create_file(files, name)
+
+    uploads, create_file = {"first": ROWS[::2], "second": ROWS[1::2]}, StagedFiles.create_file
+    monkeypatch.setattr(StagedFiles, "create_file", verify_other_upload)
+    verify_rows(create_result(uploads, [1]), uploads, uploads["first"], tmp_path)
+    assert Result.load(tmp_path).statistics_by_upload.keys() == uploads.keys()
 
 
 def test_verified_uploads_of_one_download_accumulate_in_its_directory(tmp_path):

@@ -1,5 +1,6 @@
 """Export manifests and stated record counts: their forms, where they are found, and what they refuse."""
 
+import gzip
 import hashlib
 import json
 import shutil
@@ -218,7 +219,7 @@ def test_linked_partition_belongs_to_its_export(parts):
 
 
 def test_manifest_of_another_tool_is_ignored(parts):
-    write_file("lake/_manifest.json", json.dumps({"record_count": 1}))
+    write_file("lake/_manifest.json", json.dumps({"record_count": 1, "entries": []}))
     assert count_records("lake") == 6
 
 
@@ -404,3 +405,76 @@ def test_file_and_its_manifest_may_both_be_links():
     for suffix in (".csv", ".csv.manifest.json"):
         Path(f"latest{suffix}").symlink_to(f"2027-03-02{suffix}")
     assert count_records("latest.csv") == 2
+
+
+@pytest.mark.parametrize(
+    ("export_name", "manifest_name"),
+    [
+        ("accounts.csv.gz", "accounts.csv.manifest.json"),
+        ("accounts.csv", "accounts.csv.gz.manifest.json"),
+        ("accounts.csv", "accounts.manifest.json"),
+        ("accounts.csv", "accounts.parquet.manifest.json"),
+        ("accounts.csv", "ACCOUNTS.CSV.MANIFEST.JSON"),
+        ("accounts.csv", "accounts.csv.manifest.json.txt"),
+        ("accounts.csv", "accounts_manifest.json"),
+        ("accounts.csv", "accounts.csv.manifest"),
+        ("Malm\u00f6.csv", "Malmo\u0308.csv.manifest.json"),
+        ("accounts/part.csv", "Accounts.manifest.json"),
+        ("accounts.csv/part.csv", "accounts.manifest.json"),
+        ("accounts/part.csv", "accounts/_EXPORT.MANIFEST.JSON"),
+        ("accounts/part.csv", "accounts/_manifest.json"),
+    ],
+)
+def test_manifest_under_a_variant_of_its_name_is_checked(export_name, manifest_name):
+    path = write_file(export_name)
+    if path.suffix == ".gz":
+        path.write_bytes(gzip.compress(CONTENT.encode()))
+    for data in {path, Path(path.parts[0])}:
+        write_file(manifest_name, '{"record_count": 3}')
+        with pytest.raises(InvalidInputError, match=f"found 2 records, but .*{manifest_name} declares 3"):
+            read_rows(data)
+        write_file(manifest_name, '{"record_count": 2}')
+        require_record_count([data])
+        assert len(read_rows(data)) == 2
+
+
+def test_compressed_manifest_is_refused():
+    Path("accounts.csv.manifest.json.gz").write_bytes(gzip.compress(b'{"record_count": 3}'))
+    with pytest.raises(InvalidInputError, match=r"accounts\.csv\.manifest\.json\.gz: invalid export manifest"):
+        read_rows(write_file("accounts.csv"))
+
+
+def test_manifest_of_another_export_or_tool_does_not_apply():
+    write_manifest(write_file("accounts.tsv"), 3)
+    write_file("accounts_manifest.json", '{"entries": []}')
+    assert len(read_rows(write_file("accounts.csv"))) == 2
+    write_file("loans.manifest.json", "3")
+    write_manifest(path := write_file("loans.csv"), 2)
+    assert len(read_rows(path)) == 2
+
+
+@pytest.mark.parametrize("root", ["lake", "link"])
+def test_manifest_of_one_path_is_no_count_of_an_empty_second_path(root):
+    write_manifest(write_file("lake/data/business/part.csv").parent, 2)
+    Path("lake/data/retail").mkdir()
+    Path("link").mkdir()
+    Path("link/data").symlink_to("../lake/data")
+    write_manifest(Path("lake"), 6)
+    assert count_records(f"{root}/data/business") == 2
+    with pytest.raises(InvalidInputError, match=r"found 2 records, but .* declares 6"):
+        count_records([f"{root}/data/business", f"{root}/data/retail"])
+
+
+@pytest.mark.parametrize("path", ["links", "links/accounts"])
+@pytest.mark.parametrize("partition_count", [1, 2])
+def test_manifests_of_partitions_are_no_count_of_the_link_above_them(path, partition_count):
+    for day in range(partition_count):
+        write_manifest(write_file(f"lake/data/day={day}/part.csv").parent, 2)
+    write_manifest(Path("lake"), 6)
+    Path("links").mkdir()
+    Path("links/accounts").symlink_to("../lake/data")
+    with pytest.raises(InvalidInputError, match=rf"found {2 * partition_count} records, but .* declares 6"):
+        count_records(path)
+    assert count_records("links/accounts/day=0") == 2
+    write_manifest(Path("lake/data"), 2 * partition_count)
+    assert count_records(path) == 2 * partition_count

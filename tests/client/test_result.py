@@ -46,11 +46,12 @@ def verify_second_upload(result, output_directory):
     return Verification(result, open_sources(ROWS["second"]), uploads, b"key", None).run(output_directory)
 
 
-def test_predict_uses_only_released_centers():
+def test_predict_gives_no_label_that_a_withheld_center_may_replace():
     rows = np.array([[90], [100], [101], [255]])
     assert create_result([]).predict(rows).tolist() == [1, 1, 1, 2]
     with pytest.warns(UserWarning, match=r"clusters \[1\] are withheld"):
-        assert create_result([1]).predict(rows).tolist() == [0, 0, 2, 2]
+        assert create_result([1]).predict(rows).tolist() == [-1] * 4
+        assert create_result([1]).score(rows)["label"].to_pylist() == [0, 0, 2, 2]
     with pytest.raises(CodedKMeansError, match="every center"):
         create_result([0, 1, 2]).predict(rows)
 

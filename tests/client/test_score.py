@@ -103,7 +103,7 @@ def test_command_scores_csv_without_a_cluster(tmp_path):
         assert process.communicate() == (
             "Saved the scores of 2 rows to new/scores.parquet\n",
             "warning: clusters [1] are withheld, so no row is assigned to them, and every label is uncertain "
-            "(is_label_uncertain); for private estimates, download with --verify (verify_result) "
+            "(is_label_uncertain, or -1 from predict); for private estimates, download with --verify (verify_result) "
             "and the uploaded rows\n",
         )
     assert pq.read_table(tmp_path / "new/scores.parquet").to_pydict() == {

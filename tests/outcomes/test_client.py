@@ -11,7 +11,7 @@ import pytest
 
 from coded_kmeans import InvalidInputError, JobSpec, RefusedError, Result, load_job
 from coded_kmeans.api.outcome_consent import NO_CONSENT, OutcomeConsent
-from coded_kmeans.client.report.changes import check_comparable, compare_clusters
+from coded_kmeans.client.report.changes import PreviousJob, check_comparable, compare_clusters
 from coded_kmeans.client.sources.scanned_rows import UploadScan
 from coded_kmeans.client.sources.source_files import open_job_sources
 from coded_kmeans.lloyd.release import choose_size_step_bits
@@ -26,7 +26,9 @@ def scan_rows(data, parameters=PARAMETERS):
     return np.vstack(list(UploadScan(open_job_sources(data, parameters), parameters).read_chunks()))
 
 
-def create_result(centers=CENTERS, counts=((1000, 0), (300, 150), (0, 0)), own_counts=(50, 50, 50), job_id="a"):
+def create_result(
+    centers=CENTERS, counts=((1000, 0), (300, 150), (0, 0)), own_counts=(50, 50, 50), job_id="a", size_step_bits=8
+):
     """A center of -1 is withheld."""
     centers, labels = np.array(centers), np.repeat(np.arange(len(centers), dtype=np.int32), own_counts)
     return Result(
@@ -38,7 +40,7 @@ def create_result(centers=CENTERS, counts=((1000, 0), (300, 150), (0, 0)), own_c
         quantized_centers=centers,
         labels_=labels,
         labels_by_upload={"rows": labels},
-        released_statistics=release_counts(np.array(counts), 8),
+        released_statistics=release_counts(np.array(counts), size_step_bits),
     )
 
 
@@ -164,7 +166,7 @@ def test_statistics_are_saved_loaded_and_replaced(tmp_path):
 
 
 def test_score_needs_no_outcome_and_shows_the_pooled_rate(tmp_path):
-    result, rows = create_result(), np.array([[11, 11, 5], [99, 99, 5], [201, 21, 5]])
+    result, rows = create_result(), np.array([[11, 11, 0], [99, 99, np.nan], [201, 21, 1]])
     for data in (rows, rows[:, :2], pa.table({"x0": rows[:, 0], "x1": rows[:, 1]})):
         assert result.score(data)["is_fraud_rate"].to_pylist() == [0, 0.5, None]
     table = pa.table({"x0": [1], "x1": [1], "is_fraud": ["unknown"], "is_fraud_rate": [1]})
@@ -173,10 +175,18 @@ def test_score_needs_no_outcome_and_shows_the_pooled_rate(tmp_path):
         result.save_scores(table, tmp_path / "scores.parquet", id_column="is_fraud_rate")
 
 
-def compare_results(result, previous, keeps_indexes=False):
+@pytest.mark.parametrize("method_name", ["score", "predict", "compute_distances"])
+def test_surplus_column_that_is_no_outcome_is_refused(method_name):
+    rows = np.array([[0, 11, 0], [1, 99, 99]])
+    for data in (rows, pa.table({"values": rows.tolist()})):
+        with pytest.raises(InvalidInputError, match=r"row 1 .* not 0 or 1; .* the outcomes follow the features"):
+            getattr(create_result(), method_name)(data)
+
+
+def compare_results(result, previous, keeps_indexes=False, pooled_row_counts=(None, None)):
     counts = np.bincount(result.labels_, minlength=result.parameters.cluster_count).tolist()
     arguments = result.parameters, result.cluster_centers_, counts, result.cluster_statistics
-    return compare_clusters(*arguments, previous, keeps_indexes)
+    return compare_clusters(*arguments, PreviousJob(previous, keeps_indexes, pooled_row_counts))
 
 
 def test_changes_match_clusters_whatever_their_indexes():
@@ -197,7 +207,8 @@ def test_withheld_center_is_matched_only_after_a_warm_start_from_the_previous_jo
     previous = create_result(counts=[(9000, 0), (300, 0), (300, 0)])
     result = create_result([[10, 10], [-1, -1], [200, 20]], [(9000, 0), (300, 200), (300, 0)])
     cold, warm = (compare_results(result, previous, keeps_indexes) for keeps_indexes in (False, True))
-    assert (cold.unmatched_clusters, cold.new_clusters, cold.newly_elevated_clusters) == ([1], [], {"is_fraud": []})
+    assert (cold.unmatched_clusters, cold.new_clusters, cold.newly_elevated_clusters) == ([1], [], {"is_fraud": [1]})
+    assert compare_results(result, result).newly_elevated_clusters == {"is_fraud": []}
     assert (warm.unmatched_clusters, warm.removed_clusters, warm.newly_elevated_clusters) == ([], [], {"is_fraud": [1]})
 
 

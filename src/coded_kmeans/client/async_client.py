@@ -44,7 +44,7 @@ from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.fingerprint_key import load_fingerprint_key
 from coded_kmeans.client.job_file import JobSpec, load_job
-from coded_kmeans.client.report.changes import check_comparable
+from coded_kmeans.client.report.changes import PreviousJob, check_comparable
 from coded_kmeans.client.report.summary import Report, create_report
 from coded_kmeans.client.required_holders import check_required_holders
 from coded_kmeans.client.result import Result, check_result_directory
@@ -415,18 +415,16 @@ class AsyncClient:
         data = None if data is None else attach_record_count(data, record_count)
         job_id = await self._resolve_job(job_id, "read")
         iteration = None if iteration is None else _convert_index("iteration", iteration)
-        upload_name = totals = source_job_id = None
+        upload_name = totals = previous_job = None
         if previous is not None:
             previous = previous if isinstance(previous, Result) else await asyncio.to_thread(Result.load, previous)
-            status = await self.get_status(job_id)
-            check_comparable(status.parameters, previous)
-            source_job_id = status.source_job_id
+            previous_job = await self._describe_previous_job(job_id, previous)
         if data is not None:
             result = await self.download(job_id, iteration=iteration)
             verification, iteration = await self._prepare_verification(result, data, None), result.iteration
             upload_name, totals = await verification.run_in_thread(verification.compute_totals)
         history = await download_history(self._session, job_id, iteration, on_progress or _ignore_event)
-        return create_report(history, upload_name, totals, previous, source_job_id)
+        return create_report(history, upload_name, totals, previous_job)
 
     @run_as_operation
     async def download(
@@ -577,6 +575,14 @@ class AsyncClient:
             timeout_seconds = min(METRICS_TIMEOUT_SECONDS, self._session.timeout_seconds)
             await scope.wait_while_progressing(lambda: scope.task_count == 0, lambda: len(metrics), timeout_seconds)
         return dict(sorted(metrics.items()))
+
+    async def _describe_previous_job(self, job_id: str, previous: Result) -> PreviousJob:
+        status, previous_row_count = await self.get_status(job_id), None
+        check_comparable(status.parameters, previous)
+        with contextlib.suppress(NotFoundError):
+            previous_row_count = (await self.get_status(previous.job_id)).row_count
+        keeps_indexes = previous.job_id in (status.source_job_id, job_id)
+        return PreviousJob(previous, keeps_indexes, (status.row_count, previous_row_count))
 
     async def _prepare_verification(self, result: Result, data: UploadData, id_column: str | None) -> "Verification":
         from coded_kmeans.client.verification import Verification  # Importing pyarrow is slow.

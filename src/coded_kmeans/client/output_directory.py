@@ -30,6 +30,7 @@ class StagedFiles:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.names: list[str] = []
+        self._deferred_contents: dict[str, Callable[[], bytes]] = {}
 
     @contextmanager
     def create_file(self, name: str) -> Iterator[BinaryIO]:
@@ -39,6 +40,16 @@ class StagedFiles:
         with create_synced_file(path) as file:
             yield file
         self.names.append(name)
+
+    def defer_file(self, name: str, create_content: Callable[[], bytes]) -> None:
+        """Call `create_content` under the lock that publishes the files, so that it can update the current file."""
+        self.names.append(name)
+        self._deferred_contents[name] = create_content
+
+    def write_deferred_files(self) -> None:
+        for name, create_content in self._deferred_contents.items():
+            with create_synced_file(self.directory / name) as file:
+                file.write(create_content())
 
 
 @contextmanager
@@ -95,6 +106,7 @@ def replace_files(
             stack.enter_context(_lock_path(files.directory, os.O_RDONLY))
         yield files
         with _lock_output_directory(directory, cancellation):
+            files.write_deferred_files()
             check_cancellation(cancellation)  # Under the lock, so a write that starts after a cancellation prevails.
             with _defer_signals():
                 _publish_files(files, directory, set(list_previous_names()) - set(files.names))

@@ -65,6 +65,7 @@ LABEL_TABLE_NAME = "labels.parquet"
 INPUT_UNIT_CENTERS_NAME = "centers_in_input_units.npy"
 CENTER_NAMES = "centers.npy", "quantized_centers.npy", INPUT_UNIT_CENTERS_NAME
 DOWNLOAD_NAMES = *CENTER_NAMES, LABELS_NAME, LABEL_TABLE_NAME, ESTIMATES_NAME, STATISTICS_NAME
+UNCERTAINTY_MARKS = "is_label_uncertain, or -1 from predict"
 VERIFICATION_HINT = "for private estimates, download with --verify (verify_result) and the uploaded rows"
 
 
@@ -113,7 +114,8 @@ class Result:
             released_statistics=saved.summary.statistics,
         )
         if result.withheld_clusters:
-            add_saved_statistics(result, Path(directory))
+            digest = compute_result_digest(result.job_id, result.iteration, result.labels_by_upload)
+            _add_saved_statistics(result, digest, Path(directory))
         return result
 
     @cached_property
@@ -159,9 +161,12 @@ class Result:
     def predict(self, data: UploadData, *, record_count: int | None = None) -> NDArray[np.int32]:
         """Return each row's nearest center, locally, with the job's transforms, validation and tie rule.
 
-        `private_center_estimates` replace withheld centers. Only `score` marks the labels that may then be wrong.
+        `private_center_estimates` replace withheld centers. A row gets -1 if a withheld center may be nearer than its
+        label's. `score` has the likeliest label of such a row, with `is_label_uncertain`.
         """
-        return np.concatenate([np.empty(0, np.int32), *(each.labels for each in self._score_rows(data, record_count))])
+        predictions = self._score_rows(data, record_count)
+        labels = (np.where(each.is_label_uncertain, WITHHELD, each.labels) for each in predictions)
+        return np.concatenate([np.empty(0, np.int32), *labels], dtype=np.int32)
 
     def compute_distances(self, data: UploadData, *, record_count: int | None = None) -> NDArray[np.float64]:
         """Return each row's Euclidean distance to the nearest released center, in transformed units.
@@ -171,7 +176,7 @@ class Result:
         return np.concatenate([np.empty(0), *(each.block.distances for each in self._score_rows(data, record_count))])
 
     def score(self, data: UploadData, *, id_column: str | None = None, record_count: int | None = None) -> "pa.Table":
-        """Return each row's `id_column`, `label` as by `predict`, `center_distance` and `own_cluster_fraction`.
+        """Return each row's `id_column`, nearest center as `label`, `center_distance` and `own_cluster_fraction`.
 
         `is_center_estimated` marks the labels of withheld clusters, and `is_label_uncertain` those that this holder's
         verified rows do not support. Both are false in every row if no center is withheld.
@@ -235,9 +240,8 @@ class Result:
             pass
 
 
-def add_saved_statistics(result: Result, directory: Path) -> None:
-    """Add to `result.statistics_by_upload` what `directory` has for the same download."""
-    digest = compute_result_digest(result.job_id, result.iteration, result.labels_by_upload)
+def _add_saved_statistics(result: Result, digest: str, directory: Path) -> None:
+    """Add to `result.statistics_by_upload` what `directory` has for the same download, which `digest` identifies."""
     for name, statistics in read_estimates(directory, digest, result.parameters).items():
         result.statistics_by_upload.setdefault(name, statistics)
 
@@ -247,9 +251,9 @@ def _describe_predictions(result: Result) -> str:
     if not result.statistics_by_upload:
         return (
             f"clusters {withheld_clusters} are withheld, so no row is assigned to them, and every label is uncertain "
-            f"(is_label_uncertain); {VERIFICATION_HINT}"
+            f"({UNCERTAINTY_MARKS}); {VERIFICATION_HINT}"
         )
-    clauses = [f"clusters {withheld_clusters} are withheld, so some labels are uncertain (is_label_uncertain)"]
+    clauses = [f"clusters {withheld_clusters} are withheld, so some labels are uncertain ({UNCERTAINTY_MARKS})"]
     if estimated_clusters:
         clauses.append(f"clusters {estimated_clusters} use the mean of this holder's rows (is_center_estimated)")
     if unknown_clusters := sorted(set(withheld_clusters).difference(estimated_clusters)):
@@ -337,9 +341,15 @@ def replace_download_files(
             _write_array(file, result.labels_)
         if result.statistics_by_upload:
             digest = compute_result_digest(result.job_id, result.iteration, result.labels_by_upload)
-            estimates = SavedEstimates(result_digest=digest, statistics_by_upload=result.statistics_by_upload)
-            with files.create_file(ESTIMATES_NAME) as file:
-                file.write(msgspec.json.encode(estimates) + b"\n")
+            files.defer_file(ESTIMATES_NAME, lambda: _merge_estimates(result, digest, directory))
+
+
+def _merge_estimates(result: Result, digest: str, directory: Path) -> bytes:
+    """Return the new content of ESTIMATES_NAME, which keeps the uploads that other verifications have saved."""
+    with suppress(InvalidInputError):  # This download replaces a damaged file.
+        _add_saved_statistics(result, digest, directory)
+    estimates = SavedEstimates(result_digest=digest, statistics_by_upload=result.statistics_by_upload)
+    return msgspec.json.encode(estimates) + b"\n"
 
 
 @contextmanager

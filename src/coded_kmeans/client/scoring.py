@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.client.sources.outcome_columns import drop_outcomes
+from coded_kmeans.client.sources.outcome_columns import check_unused_outcomes, drop_outcomes
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import create_transformer
 from coded_kmeans.lloyd.layout import WITHHELD
@@ -88,6 +88,7 @@ class Scorer:
         for source, blocks in zip(sources, read_blocks(sources, self._parameters, id_column), strict=True):
             row_index, transformer = 0, create_transformer(source, self._parameters)
             for rows, ids in blocks:
+                check_unused_outcomes(rows, self._parameters, source.name, row_index)
                 scores = self._score_rows(drop_outcomes(rows, self._parameters), transformer, source, row_index)
                 yield ScoredBlock(source.name, row_index, ids, *scores, rows)
                 row_index += len(rows)

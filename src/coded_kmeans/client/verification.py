@@ -4,7 +4,7 @@ import asyncio
 import os
 import threading
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
@@ -21,7 +21,6 @@ from coded_kmeans.client.output_directory import check_cancellation
 from coded_kmeans.client.result import (
     LABEL_TABLE_NAME,
     Result,
-    add_saved_statistics,
     create_table_metadata,
     escape_file_name,
     replace_download_files,
@@ -83,11 +82,7 @@ class Verification:
             replace_download_files(self.result, Path(output_directory), self.cancellation) as files,
             files.create_file(LABEL_TABLE_NAME) as file,
         ):
-            upload_name = self._verify_rows(file, None)
-            if self.result.withheld_clusters:
-                with suppress(InvalidInputError):  # This download replaces a damaged file.
-                    add_saved_statistics(self.result, Path(output_directory))
-            return upload_name
+            return self._verify_rows(file, None)
 
     def compute_totals(self) -> tuple[str, DistanceTotals]:
         """Verify as `run` does. Return the upload's name and the totals of its rows whose center is released."""

@@ -45,7 +45,10 @@ def _print_changes(report: "Report", changes: "Changes") -> None:
     if rows[1:]:
         print_table(rows)
     else:
-        print("No cluster has moved or grown, is new, or has a newly elevated rate.")
+        last_clause = "is new, or has a newly elevated rate" if changes.newly_elevated_clusters else "or is new"
+        print(f"No cluster has moved or grown, {last_clause}.")
+    if outcome_names := [name for name in report.outcome_names if name not in changes.newly_elevated_clusters]:
+        print(f"The rates of {outcome_names} cannot be compared: both results must be final, and have these outcomes.")
     if changes.removed_clusters:
         print(f"Clusters {changes.removed_clusters} of that job match no cluster.")
     if changes.unmatched_clusters:

@@ -13,9 +13,8 @@ from numpy.typing import NDArray
 
 from coded_kmeans.client.cluster_statistics import compute_columns, convert_to_lists
 from coded_kmeans.client.output_directory import replace_files, report_write_errors
-from coded_kmeans.client.report.changes import Changes, compare_clusters
+from coded_kmeans.client.report.changes import Changes, PreviousJob, compare_clusters
 from coded_kmeans.client.result import (
-    Result,
     describe_duplicate_clusters,
     list_duplicate_clusters,
     list_withheld_clusters,
@@ -109,13 +108,9 @@ def create_report(
     history: History,
     upload_name: str | None = None,
     totals: DistanceTotals | None = None,
-    previous_result: Result | None = None,
-    source_job_id: str | None = None,
+    previous_job: PreviousJob | None = None,
 ) -> Report:
-    """`totals` are those of the upload `upload_name` in the last iteration of `history`.
-
-    `source_job_id` is the job that this one has started from.
-    """
+    """`totals` are those of the upload `upload_name` in the last iteration of `history`."""
     centers, parameters = history.quantized_centers, history.parameters
     step, withheld_clusters = parameters.step, list_withheld_clusters(centers[-1])
     shifts = np.full((len(centers), parameters.cluster_count), np.nan)
@@ -134,12 +129,9 @@ def create_report(
         for index, (row_count, shift) in enumerate(zip(history.cluster_sizes, shifts[-1].tolist(), strict=True))
     ]
     columns, changes = compute_columns(history.statistics, parameters) if history.statistics else None, None
-    if previous_result:
+    if previous_job:
         final_centers = np.where(centers[-1] == WITHHELD, np.nan, dequantize_centers(centers[-1], parameters))
-        keeps_indexes = previous_result.job_id in (source_job_id, history.job_id)
-        changes = compare_clusters(
-            parameters, final_centers, history.cluster_sizes, columns, previous_result, keeps_indexes
-        )
+        changes = compare_clusters(parameters, final_centers, history.cluster_sizes, columns, previous_job)
     report = Report(
         job_id=history.job_id,
         iteration=len(centers),

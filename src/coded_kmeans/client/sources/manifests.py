@@ -1,8 +1,6 @@
-"""Export manifests: where they are, and their JSON format (docs/input-files.md)."""
+"""Export manifests: their names and their JSON format (docs/input-files.md)."""
 
-import errno
 import json
-import os
 from pathlib import Path, PurePosixPath
 from typing import Annotated, Any, Literal
 
@@ -69,26 +67,6 @@ def get_export_path(manifest_path: Path) -> Path:
     if manifest_path.name == DIRECTORY_MANIFEST_NAME:
         return manifest_path.parent
     return manifest_path.parent / manifest_path.name.removesuffix(MANIFEST_SUFFIX)
-
-
-def find_manifests(export_path: Path) -> list[Path]:
-    """Return the manifests inside and beside the absolute `export_path`, and beside its target if it is a link."""
-    names = [export_path, *([os.path.realpath(export_path)] if os.path.islink(export_path) else [])]
-    paths = export_path / DIRECTORY_MANIFEST_NAME, *(Path(f"{name}{MANIFEST_SUFFIX}") for name in names)
-    return list(filter(_has_directory_entry, paths))
-
-
-def _has_directory_entry(path: Path) -> bool:
-    """Unlike `os.path.lexists`, this reports a storage error, which must not disable a check."""
-    try:
-        path.lstat()
-    except ValueError:
-        return False
-    except OSError as error:
-        if error.errno in (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG, errno.EACCES, errno.ELOOP):
-            return False
-        raise InvalidInputError(f"{path}: cannot read the path: {error.strerror}") from error
-    return True
 
 
 def read_manifest(path: Path) -> ExportManifest:

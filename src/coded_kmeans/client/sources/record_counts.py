@@ -2,9 +2,10 @@
 
 import hashlib
 import os
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from functools import cache
+from itertools import chain, filterfalse
 from pathlib import Path, PurePosixPath
 from stat import S_ISDIR
 from typing import Any
@@ -12,13 +13,13 @@ from typing import Any
 from numpy.typing import NDArray
 
 from coded_kmeans.client.sources.formats import CSV_SUFFIXES, detect_format
+from coded_kmeans.client.sources.manifest_search import ManifestSearch
 from coded_kmeans.client.sources.manifests import (
     DIRECTORY_MANIFEST_NAME,
     MANIFEST_SUFFIX,
     ExportManifest,
     FileEntry,
     IncompleteExportError,
-    find_manifests,
     get_export_path,
     is_manifest_path,
     read_manifest,
@@ -55,7 +56,8 @@ def require_record_count(paths: Sequence[Path]) -> None:
     else:
         return
     common_path = Path(os.path.commonpath(list(map(_get_absolute_path, paths))))
-    if not any(map(find_manifests, (common_path, *common_path.parents, *_locate_through_links([common_path])))):
+    export_paths = common_path, *common_path.parents, *_locate_through_links([common_path])
+    if not any(map(ManifestSearch().find_manifests, export_paths)):
         raise IncompleteExportError(
             f"{_format_paths(paths)}: participate needs the record count of the source query for CSV, a directory or "
             f'several files; {advice}, as in {{"record_count": 3000}}, or pass {RECORD_COUNT_OPTION}'
@@ -107,11 +109,41 @@ class _FileExpectations:
     sha256: str | None = None
 
 
+class _Selection:
+    """The input paths and the symbolic links within them. Unlike their files, they do not vanish with a lost part."""
+
+    def __init__(self, input_paths: Set[Path], files: Sequence[Path]) -> None:
+        self._counted_exports: set[Path] = set()
+        self._paths_by_directory: dict[Path, list[Path]] = {}
+        listed_paths = {path for file in map(_get_absolute_path, files) for path in (file, *file.parents)}
+        links = [path for path in listed_paths if not input_paths.isdisjoint(path.parents) and os.path.islink(path)]
+        for path in [*filterfalse(is_manifest_path, input_paths), *links]:
+            for directory in _list_enclosing_paths(path):
+                self._paths_by_directory.setdefault(directory, []).append(path)
+
+    def add_counted_export(self, export_path: Path) -> None:
+        self._counted_exports.update((export_path, Path(os.path.realpath(export_path))))
+
+    def has_count(self, export_path: Path, files: Iterable[Path]) -> bool:
+        """Return whether one counted export encloses `files`, and all that is selected within `export_path`."""
+        exports = self._counted_exports
+        for path in chain(self._paths_by_directory.get(export_path, ()), map(_get_absolute_path, files)):
+            if not (exports := exports & _list_enclosing_paths(path)):
+                return False
+        return True
+
+
+def _list_enclosing_paths(path: Path) -> set[Path]:
+    """Return the absolute `path` and its ancestors, with and without resolved links."""
+    real_path = Path(os.path.realpath(path))
+    return {path, *path.parents, real_path, *real_path.parents}
+
+
 class ExportCheck:
     """What the manifests and `record_count` declare about `files`, which `paths` expand to.
 
     A manifest applies to all input files at or below the path that it describes. They must have its record count,
-    unless that path only encloses `paths`, and the selected files have a count of their own.
+    unless that path only encloses `paths`, and those have a count of their own.
     So does one above the target of a symbolic link in a file's path.
     The listing of `paths` has found `listed_manifest_paths`, perhaps without their files. `has_outer_count` means
     that the caller compares a count that includes other inputs.
@@ -134,20 +166,23 @@ class ExportCheck:
         for file in files:
             for path in (absolute_path := _get_absolute_path(file), *absolute_path.parents):
                 locations_by_export.setdefault(path, {})[file] = absolute_path
-        counted_selections: set[tuple[Path, ...]] = set()
+        selection = _Selection(input_paths, files)
+        search = ManifestSearch()
+
+        def add_manifests(export_path: Path, locations: Mapping[Path, Path], may_be_subset: bool) -> None:
+            if manifest_paths := search.find_manifests(export_path):
+                has_own_count = self._has_stated_count or selection.has_count(export_path, locations)
+                for manifest_path in manifest_paths:
+                    self._add_manifest(manifest_path, export_path, locations, may_be_subset, has_own_count)
+                selection.add_counted_export(export_path)
+
         for export_path in sorted(locations_by_export, key=_get_depth_key):
             locations = locations_by_export[export_path]
             may_be_subset = bool(locations) and input_paths.isdisjoint([export_path, *export_path.parents])
-            has_own_count = self._has_stated_count or tuple(locations) in counted_selections
-            for manifest_path in find_manifests(export_path):
-                self._add_manifest(manifest_path, export_path, locations, may_be_subset, has_own_count)
-                counted_selections.add(tuple(locations))
+            add_manifests(export_path, locations, may_be_subset)
         locations_by_export = _locate_through_links(files)
         for export_path in sorted(locations_by_export, key=_get_depth_key):
-            locations = locations_by_export[export_path]
-            has_own_count = all(map(self.has_count, locations))
-            for manifest_path in find_manifests(export_path):
-                self._add_manifest(manifest_path, export_path, locations, True, has_own_count)
+            add_manifests(export_path, locations_by_export[export_path], may_be_subset=True)
         if record_count is not None:
             self._add_total(_Total(RECORD_COUNT_OPTION, record_count, _format_paths(paths), len(files)), files)
 
