@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from coded_kmeans import InvalidInputError, RefusedError
-from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, load_config
+from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, WorkerConfig, load_config
 from coded_kmeans.cluster.configuration_check import check_stored_configurations
 from coded_kmeans.cluster.directory import initialize_bundles
 from coded_kmeans.cluster.enrollment import list_credentials
@@ -127,3 +127,41 @@ def test_change_of_the_members_does_not_list_the_host_of_a_retired_coordinator(t
     shutil.rmtree(bundle / "metadata")
     mark_retired(bundle / "coordinators" / "1")
     assert update_directory(tmp_path)[1] == [f"{NETWORK}.{number}" for number in (0, 2, 9)]
+
+
+def apply_inventory(directory, hosts, **changes):
+    """Sign the processes of `hosts` together with `changes`, and update the bundles."""
+    files, inventory = ClusterFiles(directory, directory, None), parse_inventory(hosts)
+    cluster = load_config(files.profile.cluster, ClusterConfig)
+    files.check_change(cluster, roster := match_inventory(cluster, inventory))
+    cluster = files.load_authority().sign_configuration(roster.cluster.create_successor(**changes))
+    files.commit_configuration(cluster)
+    return files.update_processes(match_inventory(cluster, inventory))
+
+
+@pytest.mark.parametrize("is_move", [False, True])
+def test_host_at_a_retired_address_gets_only_its_own_processes(tmp_path, is_move):
+    apply_inventory(create_directory(tmp_path), [*HOSTS, create_host(NETWORK, 4)])
+    apply_inventory(tmp_path, HOSTS, retired_workers=(4,))
+    moved_host = create_host(NETWORK, 4, operator="operator-3", previous_address=f"{NETWORK}.3")
+    hosts = [*HOSTS[:3], moved_host] if is_move else [*HOSTS, create_host(NETWORK, 4, operator="other")]
+    [bundle] = apply_inventory(tmp_path, hosts)
+    [worker_directory] = bundle.glob("workers/*")
+    assert (bundle.name, worker_directory.name) == (f"{NETWORK}.4", "3" if is_move else "5")
+    assert load_config(worker_directory / "config.toml", WorkerConfig).listen_address == f"{NETWORK}.4:7403"
+    assert len(list(tmp_path.glob("retired/*/workers/4/identity.key"))) == 1
+
+
+def test_move_to_the_address_of_a_process_of_another_role_is_refused(tmp_path):
+    apply_inventory(create_directory(tmp_path), [*HOSTS, create_host(NETWORK, 4, workers=0, coordinator=True)])
+    moved_host = create_host(NETWORK, 4, operator="operator-3", previous_address=f"{NETWORK}.3")
+    with pytest.raises(InvalidInputError, match="would get the processes of"):
+        apply_inventory(tmp_path, [*HOSTS[:3], moved_host])
+
+
+def test_only_the_change_itself_needs_the_key_of_the_etcd_authority(tmp_path):
+    files = ClusterFiles(create_directory(tmp_path), tmp_path / "offline", None)
+    cluster = load_config(files.profile.cluster, ClusterConfig)
+    files.check_change(cluster, roster := match_inventory(cluster, parse_inventory(LATER_HOSTS)))
+    with pytest.raises(InvalidInputError, match=r"etcd-ca\.key"):
+        files.check_etcd_authority(cluster, roster)

@@ -9,7 +9,7 @@ from coded_kmeans import InvalidInputError
 from coded_kmeans.api.reconfiguration_requests import ReconfigurationStatus
 from coded_kmeans.cluster.directory import initialize_bundles, initialize_cluster
 from coded_kmeans.cluster.reconfiguration.plan import ChangeRequest, describe_change, plan_change
-from coded_kmeans.cluster.reconfiguration.steps import Waiting, choose_step
+from coded_kmeans.cluster.reconfiguration.steps import Waiting, check_all_steps, choose_step
 from coded_kmeans.coordinator.handlers.replacement import assign_spare
 from coded_kmeans.coordinator.state.catalog import Placement
 from tests.reconfiguration.support import create_host, parse_inventory
@@ -35,6 +35,7 @@ def create_status(cluster, placement, **changes):
         former_members=tuple(index for _, index in placement.former_members),
         usable_workers=tuple(cluster.worker_indexes),
         active_job_ids=(),
+        restartable_job_ids=(),
         holders=(),
         untransferred_job_ids=(),
         incomplete_groups=(),
@@ -55,7 +56,8 @@ def take_step(request, cluster, placement=None, stored_workers=None, **changes):
 
 def list_configurations(request, cluster, placement=None):
     """Every step plans anew, as a repeated command does."""
-    configurations = []
+    configurations, first = [], (placement or Placement.create_initial(cluster)).apply_configuration(cluster)
+    check_all_steps(request, cluster, first.groups, [index for _, index in first.former_members])
     while cluster := take_step(request, cluster, placement):
         cluster.validate()
         configurations.append(cluster)
@@ -104,7 +106,7 @@ def test_change_converges_and_no_operator_exceeds_the_threshold(cluster, numbers
 def test_operator_above_the_threshold_is_named(cluster):
     inventory = create_inventory(range(2), create_host(NETWORK, 7, workers=4, operator="Large Bank"))
     with pytest.raises(InvalidInputError, match="operator 'large bank' would have 4 of the 8 workers of group 0"):
-        take_step(ChangeRequest(inventory=inventory), cluster)
+        take_step(ChangeRequest(inventory=inventory, group_size=8), cluster)
     with pytest.raises(InvalidInputError, match=r"operator 'operator-.' would have 2 .* privacy threshold 1"):
         take_step(ChangeRequest(inventory=create_inventory(range(4)), privacy_threshold=1, group_size=8), cluster)
 
@@ -122,8 +124,38 @@ def test_moved_host_keeps_its_workers_and_their_shares(cluster):
     )
     assert moved.worker_addresses == (*cluster.worker_addresses[:6], f"{NETWORK}.9:8003", f"{NETWORK}.9:8004")
     assert (moved.shape, moved.retired_workers) == (cluster.shape, ())
-    with pytest.raises(InvalidInputError, match="are the same"):
+    with pytest.raises(InvalidInputError, match="is the address of another host"):
         take_step(ChangeRequest(inventory=create_inventory(range(4), create_host(NETWORK, 9, **keys))), cluster)
+
+
+@pytest.mark.parametrize("keys", [{"base_port": 8000}, {"address": f"{NETWORK}.9", "previous_address": f"{NETWORK}.3"}])
+def test_host_moves_and_loses_a_worker_in_one_change(cluster, keys):
+    host = create_host(NETWORK, 3, workers=1) | keys
+    *_, final = list_configurations(ChangeRequest(inventory=create_inventory(range(3), host)), cluster)
+    assert final.retired_workers == (7,)
+    assert final.worker_addresses[6] == f"{host['address']}:{host.get('base_port', 7400) + 3}"
+
+
+@pytest.mark.parametrize("worker_counts", [[4] * 9 + [3], [4] * 9, [8] + [4] * 8])
+def test_groups_are_those_of_init_if_the_workers_do_not_fill_the_present_ones(tmp_path, worker_counts):
+    def create_hosts(counts):
+        hosts = [create_host(NETWORK, number, workers=count) for number, count in enumerate(counts)]
+        return parse_inventory([CONTROL_HOST, *hosts])
+
+    options = {"privacy_threshold": 2, "fault_threshold": 3, "holders": ["a"], "has_keys": False}
+    cluster = initialize_bundles(tmp_path / "first", create_hosts([4] * 10), **options)
+    expected = initialize_bundles(tmp_path / "expected", create_hosts(worker_counts), **options)
+    *_, final = list_configurations(ChangeRequest(inventory=create_hosts(worker_counts)), cluster)
+    assert (cluster.group_count, cluster.group_size, expected.group_count) == (2, 20, 2)
+    assert (final.group_count, final.group_size) == (2, expected.group_size)
+
+
+def test_target_is_dropped_while_a_failed_job_can_restart(cluster):
+    request = ChangeRequest(inventory=create_inventory(range(3)))
+    targeted = take_step(request, cluster)
+    dropped = take_step(request, targeted, restartable_job_ids=("x",))
+    assert (dropped.shape, dropped.target_shape) == (cluster.shape, None)
+    assert "cancelled jobs x," in take_step(request, dropped, restartable_job_ids=("x",)).reason
 
 
 def test_replaced_worker_is_neither_a_member_nor_a_spare_of_a_later_shape(cluster):

@@ -8,7 +8,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.signed_configuration import select_later_configuration
+from coded_kmeans.api.signed_configuration import encode_configuration, select_later_configuration
 from coded_kmeans.client.async_client import AsyncClient
 from coded_kmeans.client.connections.session import Session
 from coded_kmeans.cluster.reconfiguration.plan import ChangeRequest
@@ -84,6 +84,11 @@ class ReconfigurableCluster(recovery.RecoveryCluster):
             self.clients[machine.identity.name] = client
             await asyncio.Event().wait()
 
+    def deliver_configuration(self):
+        """Give `signed` to coordinator 0, as a client of the administrator does."""
+        current, loop = self._running[self.coordinators[0].identity]
+        loop.call_soon(current.adopt_if_later, encode_configuration(self.signed), "a client")
+
     def allocate_addresses(self, count, _):
         return [f"worker-{len(self.signed.worker_addresses) + index}:1" for index in range(count)]
 
@@ -99,6 +104,7 @@ class ReconfigurableCluster(recovery.RecoveryCluster):
         files = SimpleNamespace(
             is_local=False,
             load_authority=lambda: SimpleNamespace(sign_configuration=functools.partial(replace, signature="00")),
+            check_etcd_authority=lambda cluster, roster: None,
             commit_configuration=functools.partial(setattr, self, "signed"),
             update_processes=self._start_added_workers,
             update_members=lambda roster: [],

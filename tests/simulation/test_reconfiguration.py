@@ -5,6 +5,7 @@ from random import Random
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from coded_kmeans.coordinator.state.catalog import CONFIGURATION_KEY
 from coded_kmeans.errors import NotFoundError, RefusedError, UnavailableError
@@ -165,14 +166,12 @@ def test_coordinator_that_missed_a_change_creates_no_job_in_the_old_groups():
         cluster.finish_job(job_id, "a")
 
 
-def test_jobs_wait_during_a_change_and_a_cancelled_one_keeps_only_its_results():
+def test_no_job_starts_during_a_change():
     with start_reconfigurable_cluster(0, spare_count=3) as cluster:
-        cluster.call("admin", "seal_job", job_id := cluster.create_job(iteration_count=50))
-        cluster.run_until(lambda: cluster.read_job(job_id).committed_iteration)
-        command = cluster.start_command(fault_threshold=2)
+        (history := History(cluster, Random(0))).run_job()
+        job_id, command = cluster.create_job(), cluster.start_command(fault_threshold=2)
         cluster.run_until(lambda: f"Waiting for the end of jobs {job_id}" in cluster.messages)
         cluster.call("admin", "cancel_job", job_id)
-        expected = cluster.call("a", "download", job_id)
         cluster.run_until(lambda: cluster.stored.get(cluster.coordinators[0].identity))
         with cluster.stop_machines([command]):
             for request in (cluster.create_job, lambda: cluster.call("admin", "retry_job", job_id)):
@@ -181,8 +180,27 @@ def test_jobs_wait_during_a_change_and_a_cancelled_one_keeps_only_its_results():
         complete_change(cluster, command)
         with pytest.raises(RefusedError, match="its rows were deleted"):
             cluster.call("admin", "retry_job", job_id)
-        assert cluster.call("a", "download", job_id).labels_.tolist() == expected.labels_.tolist()
+        history.check_jobs()
         assert cluster.count_copies("/rows-") == 0
+
+
+@pytest.mark.parametrize("action", ["seal", "retry", "delete"])
+def test_change_waits_for_an_ended_job_that_can_still_run(action):
+    with start_reconfigurable_cluster(0, spare_count=3) as cluster:
+        if action == "seal":
+            job_id = cluster.create_job("a", required_holders=("a", "b"), cutoff=cluster.get_datetime(10))
+        else:
+            cluster.call("admin", "seal_job", job_id := cluster.create_job("a", iteration_count=5))
+            cluster.call("admin", "cancel_job", job_id)
+        command = cluster.start_command(fault_threshold=2)
+        cluster.advance_time(40)
+        assert cluster.get_status(job_id).state == ("failed" if action == "seal" else "cancelled")
+        assert f"cancelled jobs {job_id}," in cluster.messages[-1] and not cluster.signed.shape_number
+        cluster.call("admin", f"{action}_job", job_id, **({"without": ["b"]} if action == "seal" else {}))
+        complete_change(cluster, command)
+        assert cluster.signed.fault_threshold == 2
+        if action != "delete":
+            cluster.assert_result(job_id, "a")
 
 
 def test_added_spare_leaves_the_stored_masks_and_a_damaged_copy_in_the_store_is_rewritten():
@@ -206,14 +224,24 @@ def test_added_spare_leaves_the_stored_masks_and_a_damaged_copy_in_the_store_is_
 def test_target_is_dropped_after_a_replacement_or_for_the_present_values(is_abandoned):
     with start_reconfigurable_cluster(0, spare_count=4) as cluster:
         (history := History(cluster, Random(0))).run_job()
-        command = cluster.start_command(fault_threshold=2, group_size=9)
+        cluster.signed = replace(cluster.signed.add_target(1, 2, [range(9)]), signature="00")
+        cluster.call("admin", "replace_worker", 0)  # No process has the target yet.
+        cluster.deliver_configuration()
         cluster.run_until(lambda: cluster.count_copies("/transfer-"))
-        command.kill()
-        assert cluster.signed.target_shape
-        cluster.call("admin", "replace_worker", 0)
         options = {} if is_abandoned else {"fault_threshold": 2, "group_size": 9}
         complete_change(cluster, cluster.start_command(**options))
         status = cluster.call("admin", "get_cluster_status")
         assert (status.fault_threshold, status.worker_indexes) == (1 if is_abandoned else 2, set(range(1, 10)))
         history.check_jobs()
         history.run_job()
+
+
+def test_replacement_is_refused_once_the_new_groups_may_be_signed():
+    with start_reconfigurable_cluster(0, spare_count=4) as cluster:
+        History(cluster, Random(0)).run_job()
+        command = cluster.start_command(fault_threshold=2, group_size=9)
+        cluster.run_until(lambda: cluster.count_copies("/transfer-"))
+        with cluster.stop_machines([command]), pytest.raises(RefusedError, match="moves the cluster to new groups"):
+            cluster.call("admin", "replace_worker", 0)
+        complete_change(cluster, command)
+        assert 0 not in cluster.call("admin", "replace_worker", 0).worker_indexes

@@ -36,6 +36,8 @@ class ReconfigurationStatus(Message, frozen=True, kw_only=True):
     """Those that are responsive, can write, and are not excluded."""
     active_job_ids: tuple[str, ...]
     """Of the open and running jobs."""
+    restartable_job_ids: tuple[str, ...]
+    """Of the failed and cancelled jobs whose uploads `job seal` or `job retry` can still use."""
     holders: tuple[str, ...]
     """Those with an upload in any job."""
     untransferred_job_ids: tuple[str, ...]

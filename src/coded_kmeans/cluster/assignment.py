@@ -21,11 +21,6 @@ class WorkerSlot(NamedTuple):
     host: Host
     port_offset: int
 
-    @property
-    def ordinal(self) -> int:
-        """Its index among the processes of its role on the host."""
-        return max(self.port_offset - WORKER_PORT_OFFSET, 0)
-
 
 _SPREAD_KEYS: tuple[Callable[[WorkerSlot], str], ...] = (
     lambda worker: worker.host.site_name,

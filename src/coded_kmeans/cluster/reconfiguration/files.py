@@ -18,7 +18,8 @@ from coded_kmeans.cluster.directory_writer import (
     write_coordinator,
     write_worker,
 )
-from coded_kmeans.cluster.inventory import COORDINATOR_PORT_OFFSET, Host
+from coded_kmeans.cluster.inventory import Host
+from coded_kmeans.cluster.reconfiguration.bundles import find_bundles, move_bundles
 from coded_kmeans.cluster.reconfiguration.etcd_members import order_members, write_members
 from coded_kmeans.cluster.reconfiguration.roster import Roster
 from coded_kmeans.errors import InvalidInputError, RefusedError
@@ -87,15 +88,21 @@ class ClusterFiles:
         return {} if tuple(members) == endpoints else members
 
     def check_change(self, cluster: ClusterConfig, roster: Roster) -> None:
-        """Raise InvalidInputError if a later step would lack a key of a CA, or the coordinators their store."""
+        """Raise InvalidInputError if a host would not get its own bundle, or the coordinators no store."""
+        find_bundles(self.directory, roster)
+        self.find_new_members(roster)
         has_etcd = bool(self._load_coordinator_config().etcd_endpoints)
-        adds_coordinator = len(roster.cluster.coordinator_addresses) > len(cluster.coordinator_addresses)
-        if (self.find_new_members(roster) or adds_coordinator) and has_etcd and self._has_keys:
-            self.load_authority("etcd-ca")
         if roster.inventory and not has_etcd and list(roster.coordinators) != cluster.coordinator_indexes:
             raise InvalidInputError(
                 "the coordinator's host has the SQLite store, so it cannot be retired; move it with previous_address"
             )
+
+    def check_etcd_authority(self, cluster: ClusterConfig, roster: Roster) -> None:
+        """Raise InvalidInputError if a later step would lack the key of etcd's CA."""
+        has_etcd = bool(self._load_coordinator_config().etcd_endpoints)
+        adds_coordinator = len(roster.cluster.coordinator_addresses) > len(cluster.coordinator_addresses)
+        if (self.find_new_members(roster) or adds_coordinator) and has_etcd and self._has_keys:
+            self.load_authority("etcd-ca")
 
     def update_members(self, roster: Roster) -> list[Path]:
         """Write the etcd members of `roster`. If they have changed, return the bundles that this affects."""
@@ -112,13 +119,7 @@ class ClusterFiles:
 
     def update_processes(self, roster: Roster) -> list[Path]:
         """Write the directories of the processes of `roster`. Return the bundles that their hosts must receive."""
-        cluster, bundles = roster.cluster, set[Path]()
-        for host in roster.inventory.hosts if roster.inventory else ():
-            previous, bundle = (
-                self.directory / "hosts" / (each or "") for each in (host.previous_address, host.address)
-            )
-            if host.previous_address and previous.is_dir() and not bundle.exists():
-                bundles.add(previous.rename(bundle))
+        cluster, bundles = roster.cluster, move_bundles(self.directory, roster)
         first_added_index = len(cluster.worker_addresses) - cluster.added_worker_count
         for kind, retired in (("workers", cluster.retired_workers), ("coordinators", cluster.retired_coordinators)):
             directories = self._list_process_directories(kind)
@@ -140,11 +141,8 @@ class ClusterFiles:
             indexes = cluster.worker_indexes if kind == "workers" else cluster.coordinator_indexes
             missing_indexes = set(indexes) - self._list_process_directories(kind).keys()
             return {index: Endpoint(self.directory, addresses[index], addresses[index]) for index in missing_indexes}
-        slots = {index: (host, COORDINATOR_PORT_OFFSET) for index, host in roster.coordinators.items()}
-        return {
-            index: create_host_endpoint(self.directory, host, port_offset)
-            for index, (host, port_offset) in (roster.workers if kind == "workers" else slots).items()
-        }
+        slots = roster.list_slots(kind)
+        return {index: create_host_endpoint(self.directory, *slot) for index, slot in slots.items()}
 
     def _create_process(self, kind: str, index: int, endpoint: Endpoint, cluster: ClusterConfig) -> None:
         """`config.toml` is written last, so a directory without it is the remainder of an interrupted call."""

@@ -3,6 +3,7 @@
 The same request gives the same result at every step, and nothing once the change is complete.
 """
 
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -55,16 +56,27 @@ def _list_leaving_workers(request: ChangeRequest, roster: Roster, groups: Groups
     return sorted(indexes[request.worker_count or len(indexes) :])
 
 
+def _count_eligible_workers(roster: Roster, workers: Sequence[int], group_count: int) -> int:
+    """Return how many of `workers` can be members, with at most T of an operator in each of `group_count` groups."""
+    if roster.inventory is None:
+        return len(workers)
+    counts = Counter(roster.workers[index].host.operator_name for index in workers)
+    return sum(min(count, roster.cluster.privacy_threshold * group_count) for count in counts.values())
+
+
 def _choose_sizes(
-    request: ChangeRequest, cluster: ClusterConfig, worker_count: int
+    request: ChangeRequest, roster: Roster, workers: Sequence[int], keeps_members: bool
 ) -> tuple[int, int, int | None, int | None]:
     """Return T, S, the group size and the group count. None leaves the choice to the rules of `cluster init`."""
+    cluster = roster.cluster
     privacy_threshold = cluster.privacy_threshold if request.privacy_threshold is None else request.privacy_threshold
     fault_threshold = cluster.fault_threshold if request.fault_threshold is None else request.fault_threshold
     keeps_group = (privacy_threshold, fault_threshold) == (cluster.privacy_threshold, cluster.fault_threshold)
     keeps_group &= request.group_size in (None, cluster.group_size)
-    if keeps_group and cluster.group_size * (request.group_count or 1) <= worker_count:
-        group_count = request.group_count or min(cluster.group_count, worker_count // cluster.group_size)
+    group_count = request.group_count or cluster.group_count
+    has_enough_workers = keeps_members and group_count == cluster.group_count
+    has_enough_workers |= cluster.group_size * group_count <= _count_eligible_workers(roster, workers, group_count)
+    if keeps_group and has_enough_workers:
         return privacy_threshold, fault_threshold, cluster.group_size, group_count
     return privacy_threshold, fault_threshold, request.group_size, request.group_count
 
@@ -98,8 +110,9 @@ def plan_change(
     kept_coordinators = roster.coordinators if roster.inventory else coordinators[: request.coordinator_count]
     leaving_coordinators = tuple(index for index in coordinators if index not in kept_coordinators)
     workers = [each for each in roster.cluster.worker_indexes if each not in {*leaving_workers, *replaced_workers}]
-    sizes = _choose_sizes(request, cluster, len(workers))
-    if sizes == _describe_shape(cluster.shape) and set(workers).issuperset(sum(groups, ())):
+    keeps_members = set(workers).issuperset(sum(groups, ()))
+    sizes = _choose_sizes(request, roster, workers, keeps_members)
+    if sizes == _describe_shape(cluster.shape) and keeps_members:
         return ChangePlan(roster, leaving_workers, leaving_coordinators, None)
     target_groups, warnings = _assign_target(roster, workers, sizes)
     successor = roster.cluster.add_target(*sizes[:2], target_groups, sorted(replaced_workers))

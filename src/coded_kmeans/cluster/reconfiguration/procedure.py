@@ -24,7 +24,7 @@ from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.cluster.reconfiguration.files import ClusterFiles
 from coded_kmeans.cluster.reconfiguration.plan import ChangePlan, ChangeRequest, plan_change
-from coded_kmeans.cluster.reconfiguration.steps import Waiting, choose_step
+from coded_kmeans.cluster.reconfiguration.steps import Waiting, check_all_steps, choose_step
 from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
@@ -62,12 +62,13 @@ class Reconfiguration:
         self.files.check_change(cluster, roster)
         try:
             status = await self._get_status()
-        except (
-            UnavailableError
-        ) as error:  # The coordinators may need their new addresses first. Each step checks again.
+        except UnavailableError as error:
+            # The coordinators may need their new addresses first. Each step checks again.
             self.report(f"warning: the difference ignores replacements and consents: {error}")
-            members = tuple(set(cluster.shape.members).difference(cluster.retired_workers))
-            return plan_change(self.request, cluster, (members,), ()), []
+            groups = (tuple(set(cluster.shape.members).difference(cluster.retired_workers)),)
+            check_all_steps(self.request, cluster, groups, ())
+            return plan_change(self.request, cluster, groups, ()), []
+        check_all_steps(self.request, session.cluster, status.groups, status.former_members)
         plan = self._plan_change(status)
         return plan, await self._list_missing_consents(plan, status)
 
@@ -124,6 +125,7 @@ class Reconfiguration:
         self._check_consents(missing_holders)
         session, authority = self.session, self.files.load_authority()
         first = session.cluster
+        self.files.check_etcd_authority(first, self.request.match_processes(first))
         while True:
             self.files.commit_configuration(cluster := session.cluster)
             roster = self.request.match_processes(cluster)

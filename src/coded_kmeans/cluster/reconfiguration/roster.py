@@ -23,6 +23,16 @@ class Roster:
     workers: dict[int, WorkerSlot] = field(default_factory=dict)
     coordinators: dict[int, Host] = field(default_factory=dict)
     """Both by index, for the processes that the inventory lists."""
+    leaving_workers: dict[int, WorkerSlot] = field(default_factory=dict)
+    leaving_coordinators: dict[int, WorkerSlot] = field(default_factory=dict)
+    """Both by index, for the omitted processes of listed hosts. They move with their host until they are retired."""
+
+    def list_slots(self, kind: str) -> dict[int, WorkerSlot]:
+        """Return all "workers" or "coordinators" on the inventory's hosts."""
+        if kind == "workers":
+            return self.workers | self.leaving_workers
+        slots = {index: WorkerSlot(host, COORDINATOR_PORT_OFFSET) for index, host in self.coordinators.items()}
+        return slots | self.leaving_coordinators
 
 
 def _add_processes(cluster: ClusterConfig, workers: Sequence[str], coordinators: Sequence[str]) -> ClusterConfig:
@@ -58,7 +68,8 @@ class _HostIndexes:
         current, previous = (self._indexes[(each or "").lower()] for each in (host.address, host.previous_address))
         if current and previous and current is not previous:
             raise InvalidInputError(
-                f"host {host.address} has previous_address {host.previous_address}, but the cluster has both hosts"
+                f"host {host.address} has previous_address {host.previous_address}, but the cluster has both hosts; "
+                f"retire {host.address} in an earlier change"
             )
         return current or previous
 
@@ -94,35 +105,53 @@ def _list_operators(cluster: ClusterConfig, workers: dict[int, WorkerSlot], work
     return tuple(operators[index] for index in range(worker_count))
 
 
+def _check_previous_addresses(inventory: Inventory) -> None:
+    addresses = {host.address.lower() for host in inventory.hosts}
+    for host in inventory.hosts:
+        if (host.previous_address or "").lower() in addresses - {host.address.lower()}:
+            raise InvalidInputError(
+                f"previous_address {host.previous_address} of host {host.address} is the address of another host; "
+                "finish that move first, and then remove its previous_address"
+            )
+
+
+def _match_slots(
+    addresses: dict[int, str], indexes: list[int], process_counts: dict[Host, int], first_port_offset: int
+) -> tuple[dict[int, WorkerSlot], dict[int, WorkerSlot]]:
+    """Return by index the first `process_counts` processes of each host, and its others. Update `addresses`."""
+    host_indexes = _HostIndexes(list(addresses.values()), indexes)
+    kept, leaving = dict[int, WorkerSlot](), dict[int, WorkerSlot]()
+    for host, count in process_counts.items():
+        known_indexes = host_indexes.find_indexes(host)
+        added_indexes = range(len(addresses), len(addresses) + count - len(known_indexes))
+        for ordinal, index in enumerate([*known_indexes, *added_indexes]):
+            if other := kept.get(index) or leaving.get(index):
+                raise InvalidInputError(f"hosts {other.host.address} and {host.address} are the same")
+            (kept if ordinal < count else leaving)[index] = WorkerSlot(host, first_port_offset + ordinal)
+            addresses[index] = format_address(host.address, host.base_port + first_port_offset + ordinal)
+    return kept, leaving
+
+
 def match_inventory(cluster: ClusterConfig, inventory: Inventory) -> Roster:
     """A host is identified by its address, or else by its `previous_address`."""
+    _check_previous_addresses(inventory)
     inventory = _keep_control_hosts(cluster, inventory)
-
-    def match_slots(addresses: dict[int, str], indexes: list[int], slots: list[WorkerSlot]) -> dict[int, WorkerSlot]:
-        """Return `slots` by index, and write their addresses to `addresses`."""
-        host_indexes, matched = _HostIndexes(list(addresses.values()), indexes), dict[int, WorkerSlot]()
-        for slot in slots:
-            known_indexes = host_indexes.find_indexes(slot.host)
-            index = known_indexes[ordinal] if (ordinal := slot.ordinal) < len(known_indexes) else len(addresses)
-            if index in matched:
-                raise InvalidInputError(f"hosts {matched[index].host.address} and {slot.host.address} are the same")
-            matched[index] = slot
-            addresses[index] = format_address(slot.host.address, slot.host.base_port + slot.port_offset)
-        return matched
-
     worker_addresses = dict(enumerate(cluster.worker_addresses))
-    slots = [WorkerSlot(host, WORKER_PORT_OFFSET + each) for host in inventory.hosts for each in range(host.workers)]
-    workers = match_slots(worker_addresses, cluster.worker_indexes, slots)
+    counts = {host: host.workers for host in inventory.hosts}
+    workers, leaving_workers = _match_slots(worker_addresses, cluster.worker_indexes, counts, WORKER_PORT_OFFSET)
     coordinator_addresses = dict(enumerate(cluster.coordinator_addresses))
-    slots = [WorkerSlot(host, COORDINATOR_PORT_OFFSET) for host in inventory.coordinator_hosts]
-    coordinators = match_slots(coordinator_addresses, cluster.coordinator_indexes, slots)
+    counts = dict.fromkeys(inventory.hosts, 0) | dict.fromkeys(inventory.coordinator_hosts, 1)
+    coordinators, leaving_coordinators = _match_slots(
+        coordinator_addresses, cluster.coordinator_indexes, counts, COORDINATOR_PORT_OFFSET
+    )
     leaving_addresses = [worker_addresses[index] for index in cluster.worker_indexes if index not in workers]
     leaving_addresses += [
         coordinator_addresses[each] for each in cluster.coordinator_indexes if each not in coordinators
     ]
     changed = replace(
         _add_processes(cluster, list(worker_addresses.values()), list(coordinator_addresses.values())),
-        worker_operators=_list_operators(cluster, workers, len(worker_addresses)),
+        worker_operators=_list_operators(cluster, workers | leaving_workers, len(worker_addresses)),
         sites=_list_sites(cluster, inventory, leaving_addresses),
     )
-    return Roster(changed, inventory, workers, {index: slot.host for index, slot in coordinators.items()})
+    coordinator_hosts = {index: slot.host for index, slot in coordinators.items()}
+    return Roster(changed, inventory, workers, coordinator_hosts, leaving_workers, leaving_coordinators)

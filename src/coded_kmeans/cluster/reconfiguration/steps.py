@@ -3,7 +3,7 @@
 | Configuration | Signed once |
 |---|---|
 | Added processes and new addresses | At once, by `procedure.py` |
-| A target shape | Its new members run, and no job is open or running |
+| A target shape | Its new members run, and no job is open, running or restartable |
 | That shape in effect | Its groups hold every result, every record and the audit log |
 | Retired processes | The earlier shares are deleted, and a remaining coordinator runs |
 
@@ -14,12 +14,16 @@ from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.messages import Groups
 from coded_kmeans.api.reconfiguration_requests import ReconfigurationStatus
 from coded_kmeans.api.shapes import Shape
 from coded_kmeans.cluster.addresses import get_host
-from coded_kmeans.cluster.reconfiguration.plan import ChangePlan
+from coded_kmeans.cluster.reconfiguration.plan import ChangePlan, ChangeRequest, plan_change
+from coded_kmeans.errors import InvalidInputError
 
 LISTED_NAME_COUNT = 5
+MAXIMUM_STEP_COUNT = 5
+"""The rows of the table above, and the abandonment of an earlier target."""
 
 
 class Waiting(NamedTuple):
@@ -39,7 +43,15 @@ def _list_missing_members(groups: Sequence[Sequence[int]], fault_threshold: int,
 
 
 def _wait_for_jobs(status: ReconfigurationStatus) -> Waiting | None:
-    return Waiting(f"the end of jobs {_format_names(status.active_job_ids)}") if status.active_job_ids else None
+    """New groups get only results, so no job may need its rows."""
+    if status.active_job_ids:
+        return Waiting(f"the end of jobs {_format_names(status.active_job_ids)}")
+    if status.restartable_job_ids:
+        return Waiting(
+            f"`job seal --without`, `job retry` or `job delete` of the failed or cancelled jobs "
+            f"{_format_names(status.restartable_job_ids)}, whose uploads the new groups would not have"
+        )
+    return None
 
 
 def _wait_for_members(cluster: ClusterConfig, target: Shape, status: ReconfigurationStatus) -> Waiting | None:
@@ -61,6 +73,52 @@ def _wait_for_transfer(target: Shape, status: ReconfigurationStatus) -> Waiting 
     return None
 
 
+def _wait_for_deletions(status: ReconfigurationStatus) -> Waiting | None:
+    return Waiting("the workers to delete the shares of the earlier groups") if status.obsolete_object_count else None
+
+
+def _wait_for_coordinator(
+    cluster: ClusterConfig, plan: ChangePlan, stored_coordinators: Collection[int]
+) -> Waiting | None:
+    remaining = set(cluster.coordinator_indexes) - set(plan.leaving_coordinators)
+    if (plan.leaving_workers or plan.leaving_coordinators) and remaining.isdisjoint(stored_coordinators):
+        return Waiting(f"one of the coordinators {sorted(remaining)} to run")
+    return None
+
+
+def find_successor(cluster: ClusterConfig, plan: ChangePlan) -> ClusterConfig | None:
+    """Return the configuration that follows `cluster` once nothing is left to wait for, or None if there is none."""
+    if cluster.target_shape:
+        is_kept = cluster.target_shape == plan.target
+        return cluster.apply_target() if is_kept else cluster.create_successor(target_shape=None)
+    if plan.target:
+        return cluster.set_target(plan.target)
+    if not (plan.leaving_workers or plan.leaving_coordinators):
+        return None
+    return cluster.create_successor(
+        sites=plan.roster.inventory.list_sites() if plan.roster.inventory else cluster.sites,
+        retired_workers=tuple(sorted((*cluster.retired_workers, *plan.leaving_workers))),
+        retired_coordinators=tuple(sorted((*cluster.retired_coordinators, *plan.leaving_coordinators))),
+    )
+
+
+def check_all_steps(
+    request: ChangeRequest, cluster: ClusterConfig, groups: Groups, former_members: Sequence[int]
+) -> None:
+    """Raise InvalidInputError unless every configuration of the change is valid, and can be planned from."""
+    for _ in range(MAXIMUM_STEP_COUNT + 1):
+        plan = plan_change(request, cluster, groups, former_members)
+        has_other_processes = plan.roster.cluster != cluster
+        successor = plan.roster.cluster.create_successor() if has_other_processes else find_successor(cluster, plan)
+        if successor is None:
+            return
+        successor.validate()
+        if successor.shape_number != cluster.shape_number:
+            groups, former_members = successor.shape.groups, ()
+        cluster = successor
+    raise InvalidInputError(f"the change needs more than {MAXIMUM_STEP_COUNT} configurations; make it in parts")
+
+
 def choose_step(
     cluster: ClusterConfig,
     plan: ChangePlan,
@@ -69,22 +127,15 @@ def choose_step(
     stored_coordinators: Collection[int],
 ) -> ClusterConfig | Waiting | None:
     """Return the next configuration, or None if the change is complete. The stored processes have `cluster` on disk."""
-    if cluster.target_shape and cluster.target_shape != plan.target:
+    # A job may have been created just before the target, and no job restarts under one.
+    if cluster.target_shape and (cluster.target_shape != plan.target or status.restartable_job_ids):
         return cluster.create_successor(target_shape=None)
     if missing := _list_missing_members(status.groups, cluster.fault_threshold, stored_workers):
         return Waiting(f"workers {missing} to store configuration {cluster.configuration_number}")
     if cluster.target_shape:
-        return _wait_for_jobs(status) or _wait_for_transfer(cluster.target_shape, status) or cluster.apply_target()
-    if target := plan.target:
-        return _wait_for_members(cluster, target, status) or _wait_for_jobs(status) or cluster.set_target(target)
-    if status.obsolete_object_count:
-        return Waiting("the workers to delete the shares of the earlier groups")
-    if not (plan.leaving_workers or plan.leaving_coordinators):
-        return None
-    if (remaining := set(cluster.coordinator_indexes) - set(plan.leaving_coordinators)).isdisjoint(stored_coordinators):
-        return Waiting(f"one of the coordinators {sorted(remaining)} to run")
-    return cluster.create_successor(
-        sites=plan.roster.inventory.list_sites() if plan.roster.inventory else cluster.sites,
-        retired_workers=tuple(sorted((*cluster.retired_workers, *plan.leaving_workers))),
-        retired_coordinators=tuple(sorted((*cluster.retired_coordinators, *plan.leaving_coordinators))),
-    )
+        waiting = _wait_for_jobs(status) or _wait_for_transfer(cluster.target_shape, status)
+    elif plan.target:
+        waiting = _wait_for_members(cluster, plan.target, status) or _wait_for_jobs(status)
+    else:
+        waiting = _wait_for_deletions(status) or _wait_for_coordinator(cluster, plan, stored_coordinators)
+    return waiting or find_successor(cluster, plan)

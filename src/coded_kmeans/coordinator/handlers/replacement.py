@@ -156,6 +156,11 @@ async def _write_replacement(
             raise InvalidInputError(f"worker {worker_index} is a spare")
         if not any(worker_index in members for members in placement.groups):
             return
+        if context.cluster.target_shape:  # Its groups may be signed already, and would discard this placement.
+            raise RefusedError(
+                f"configuration {context.cluster.configuration_number} moves the cluster to new groups; finish or "
+                f"abandon that change with `cluster reconfigure`, and then replace worker {worker_index}"
+            )
         check_not_isolated(context)
         if not (spares := _list_usable_spares(context, placement, worker_index)):
             _check_spares_are_reachable(context, placement)

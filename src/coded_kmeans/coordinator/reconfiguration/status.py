@@ -8,6 +8,7 @@ from coded_kmeans.api.records import CLUSTER_SCOPE
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.reconfiguration.transfers import count_obsolete_objects, list_untransferred_jobs
 from coded_kmeans.coordinator.recovery.record_table import RecordTable
+from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_bitmap
 
@@ -44,6 +45,13 @@ def _list_incomplete_groups(context: Context, table: RecordTable) -> tuple[int, 
     return tuple(index for index, count in enumerate(counts) if count < target.group_size - target.fault_threshold)
 
 
+def _is_restartable(progress: JobProgress) -> bool:
+    """A job that was cancelled while it accepted uploads can be neither sealed nor retried."""
+    job = progress.job
+    has_restart = job.state == "failed" or (job.state == "cancelled" and (job.is_closed or job.sealed_at is not None))
+    return has_restart and not progress.has_replaced_shape and bool(job.row_count or progress.complete_stagings)
+
+
 def get_reconfiguration_status(context: Context, table: RecordTable) -> ReconfigurationStatus:
     """The view must be refreshed, and agree with the records of a quorum."""
     cluster, view, registry = context.cluster, context.view, context.registry
@@ -56,6 +64,7 @@ def get_reconfiguration_status(context: Context, table: RecordTable) -> Reconfig
         former_members=tuple(index for _, index in view.placement.former_members),
         usable_workers=tuple(index for index in sorted(responsive) if not registry.links[index].heartbeat.write_error),
         active_job_ids=tuple(job_id for job_id, each in view.jobs.items() if each.job.state in ("open", "running")),
+        restartable_job_ids=tuple(job_id for job_id, each in view.jobs.items() if _is_restartable(each)),
         holders=tuple(sorted({manifest.holder for each in view.jobs.values() for manifest in each.manifests})),
         untransferred_job_ids=tuple(list_untransferred_jobs(context)) if cluster.target_shape else (),
         incomplete_groups=_list_incomplete_groups(context, table),
