@@ -1,11 +1,11 @@
-# `job cancel` leaves a job that failed at its cutoff sealable
+# `job cancel` left a job that failed at its cutoff sealable
 
-State: refuted. Harm: wrong answer.
+State: fixed. Harm: wrong answer.
 
 - **Found by:** a model-run review of the code.
-- **Symptom:** The cancellation succeeds, the job stays `failed`, and `job seal --without` starts it.
-- **Cause:** The documents promise that a cancellation stops a job, and not that it is final: `job retry` resumes a cancelled one. A failed job has
-  stopped, and only a later command of the administrator starts it.
-- **Fix:** None. The command reference now states this, and that `job delete` is final.
-- **Cost:** None.
-- **Test:** `tests/unattended/test_cutoff.py::test_cancellation_leaves_a_job_that_failed_at_its_cutoff_as_it_is` passes.
+- **Symptom:** The cancellation succeeded, the job stayed `failed`, and `job seal --without` started it.
+- **Cause:** A cancellation did nothing to any failed job. That was first taken for documented behavior, but every other cancelled job runs only after `job retry`.
+- **Fix:** A job that failed before its seal becomes `cancelled`. It keeps its uploads: `job retry` returns it to its failure, from which it can be sealed.
+  A job that failed after its seal stays `failed`, since only `job retry` starts it in either state.
+- **Cost:** Its masks are deleted at the cancellation.
+- **Test:** `tests/unattended/test_cutoff.py::test_job_that_is_cancelled_after_a_failure_at_its_cutoff_is_sealed_only_after_a_retry` failed before the fix, on real processes.

@@ -150,6 +150,24 @@ def test_seal_without_its_holder_discards_an_upload_that_full_disks_cannot_valid
         assert "of holder b waits for writable disks" in reason
 
 
+def test_seal_without_its_holder_discards_an_upload_that_is_blocked_only_later(monkeypatch):
+    with start_recovery_cluster() as cluster:
+        job_id = close_job_on_full_disks(cluster, monkeypatch, wait_seconds=0)
+        cluster.call("admin", "seal_job", job_id, without=["b"])
+        cluster.advance_time(15)
+        assert not cluster.get_status(job_id).unfinished_uploads
+        monkeypatch.undo()
+        cluster.assert_result(job_id, "a")
+
+
+def test_seal_without_its_holder_keeps_an_upload_that_is_not_blocked():
+    with start_recovery_cluster() as cluster:
+        with delay_validation(cluster, job_id := cluster.create_job()):
+            cluster.call("admin", "seal_job", job_id, without=["b"])
+            cluster.advance_time(15)
+        cluster.assert_result(job_id, "ab")
+
+
 def test_upload_that_full_disks_cannot_validate_stays_blocked_during_a_long_attempt(monkeypatch):
     async def run_slowly(attempt, run=Attempt.run, **options):
         outcome = await run(attempt, **options)

@@ -225,10 +225,15 @@ def test_name_is_free_once_its_job_takes_no_uploads(cluster):
         cluster.create_job(holders="", name="nightly")
 
 
-def test_cancellation_leaves_a_job_that_failed_at_its_cutoff_as_it_is(cluster):
+def test_job_that_is_cancelled_after_a_failure_at_its_cutoff_is_sealed_only_after_a_retry(cluster):
     expire_cutoff(cluster, job_id := cluster.create_job(holders="a", required_holders=["b"], cutoff=CUTOFF))
     cluster.admin.cancel_job(job_id)
-    status = cluster.admin.get_status(job_id)
-    assert status.state == "failed" and "`job seal --without` starts the job" in status.reason
+    wipe_metadata(cluster)
+    assert cluster.admin.get_status(job_id).state == "cancelled"
+    with pytest.raises(RefusedError, match="its state is cancelled"):
+        cluster.admin.seal_job(job_id, without=["b"])
+    cluster.admin.retry_job(job_id)
+    with pytest.raises(CodedKMeansError, match="`job seal --without` starts the job"):
+        cluster.admin.wait_for_job(job_id, timeout_seconds=TIMEOUT_SECONDS)
     cluster.admin.seal_job(job_id, without=["b"])
     assert cluster.admin.wait_for_job(job_id, timeout_seconds=TIMEOUT_SECONDS).state == "succeeded"

@@ -155,6 +155,8 @@ class InventoryChange(Message, frozen=True):
 
     added: list[str] = msgspec.field(default_factory=list)
     removed: list[str] = msgspec.field(default_factory=list)
+    store_times: dict[str, float] = msgspec.field(default_factory=dict)
+    """For the staged objects among `added`, a `Heartbeat.monotonic_time` at which they had been stored."""
 
 
 class RecordDigests(Message, frozen=True):

@@ -315,7 +315,7 @@ class Worker:
         link.connection.start(functools.partial(self._handle_message, link), lambda: None)
         names = sorted(self._store.names)
         for start in range(0, len(names), INVENTORY_CHUNK_SIZE):
-            link.send(InventoryChange(added=names[start : start + INVENTORY_CHUNK_SIZE]))
+            link.send(self._store.create_inventory_change(names[start : start + INVENTORY_CHUNK_SIZE]))
         digests = [each for scope_digests in self._records.digests.values() for each in scope_digests.items()]
         for start in range(0, len(digests), INVENTORY_CHUNK_SIZE):
             link.send(RecordDigests(dict(digests[start : start + INVENTORY_CHUNK_SIZE])))

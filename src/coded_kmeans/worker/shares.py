@@ -74,6 +74,8 @@ class ShareStore:
         """The attempts that may still write masks, in hexadecimal. The names of their masks contain these ids."""
         self.staged_names = {name for name in self.names if is_staged_name(name)}
         """Includes the objects that are being written."""
+        self._store_times: dict[str, float] = {}
+        """As `InventoryChange.store_times`: the time of each staged object's first report."""
         self.free_bytes = objects.get_free_bytes()
         """Includes the space of the masks, which yield it to any other object."""
         self._failed_write: tuple[str, int] | None = None
@@ -129,13 +131,19 @@ class ShareStore:
         self.staged_names.difference_update(names)
         for name in names:
             self._mask_sizes.pop(name, None)
+            self._store_times.pop(name, None)
         self._on_change(InventoryChange(removed=names))
+
+    def create_inventory_change(self, added_names: list[str]) -> InventoryChange:
+        now = asyncio.get_running_loop().time()
+        times = {name: self._store_times.setdefault(name, now) for name in filter(is_staged_name, added_names)}
+        return InventoryChange(added=added_names, store_times=times)
 
     def _record_added(self, names: list[str]) -> None:
         self.names.update(names)
         self.staged_names.update(filter(is_staged_name, names))
         self._unreadable_names.difference_update(names)
-        self._on_change(InventoryChange(added=names))
+        self._on_change(self.create_inventory_change(names))
         self._wake_readers()
 
     def _wake_readers(self) -> None:

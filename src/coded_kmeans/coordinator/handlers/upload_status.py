@@ -115,7 +115,7 @@ def describe_job_condition(context: Context, progress: JobProgress, peer: Identi
     """Return what the job has lost, or else what delays its start."""
     if losses := _describe_losses(context, progress, peer):
         return losses
-    if progress.job.is_closed and (count := len(progress.validating_stagings)):
+    if progress.job.is_closed and (count := len(progress.awaited_stagings)):
         reason = f"the job takes no more uploads, and starts when the validation of {count} uploads has ended"
         return reason + _describe_blocked_uploads(context, progress, peer)
     return None

@@ -167,6 +167,12 @@ class UploadService:
         while True:
             seen_count = context.view.changed.count
             _check_verdict(progress, holder, request)
+            if staging := _find_timely_staging(progress, holder, upload):
+                async with self._queue.take_turn():
+                    while not await self._submit_timely_staging(staging):
+                        pass
+                progress = await read_progress(context, upload.job_id)
+                continue
             manifest, staging = _find_upload(progress, holder, upload)
             if not staging:
                 if manifest and not await self._is_lost(progress, manifest):
@@ -229,6 +235,21 @@ class UploadService:
         if await self._find_missing_segments(progress, staging, encodings, indexes):  # It may have waited for its turn.
             return True
         check_before_cutoff(context, progress.job)
+        encoding_ids = tuple(
+            each.encoding_id if index in submitted else staging.encoding_ids[index]
+            for index, each in enumerate(encodings)
+        )
+        return await self._start_validation(progress, replace(staging, encoding_ids=encoding_ids), indexes)
+
+    async def _submit_timely_staging(self, staging: Staging) -> bool:
+        """As `_submit_segments`, for the encodings that the cutoff has recorded. Those of the request do not count."""
+        progress = await read_progress(self._context, staging.upload.job_id)
+        if staging not in progress.retained_stagings:
+            return True
+        return await self._start_validation(progress, staging, range(len(staging.segments)))
+
+    async def _start_validation(self, progress: JobProgress, staging: Staging, indexes: Sequence[int]) -> bool:
+        context, submitted = self._context, set(indexes)
         if staging.state == "storing":
             try:
                 check_admission(progress, staging.holder, staging.upload)
@@ -236,11 +257,7 @@ class UploadService:
                 if await end_stagings(context, progress, progress.job, [staging], discard_staging(staging)):
                     raise
                 return False
-        encoding_ids = tuple(
-            each.encoding_id if index in submitted else staging.encoding_ids[index]
-            for index, each in enumerate(encodings)
-        )
-        staging = replace(staging, state="validating", encoding_ids=encoding_ids)
+        staging = replace(staging, state="validating")
         kept = [each for each in staging.validations if each.segment_indexes[0] not in submitted]
         staging = replace(staging, validations=(*kept, *await plan_validations(context, progress, staging, indexes)))
         return await context.catalog.write_job(progress.job, progress.revision, {staging.format_key(): staging})
@@ -282,7 +299,7 @@ class UploadService:
 def _list_stagings_required_for_seal(progress: JobProgress, excused_holders: Sequence[str]) -> list[Staging]:
     """Return the validating uploads that would allow a seal which is not allowed yet."""
     job = replace(progress.job, excused_holders=(*progress.job.excused_holders, *excused_holders))
-    stagings = progress.validating_stagings
+    stagings = progress.awaited_stagings
     current, expected = (select_participants(job, [*progress.manifests, *added]) for added in ([], stagings))
     if job.state != "open" or current.allows_seal_request or not expected.allows_seal_request:
         return []
@@ -308,6 +325,16 @@ def _check_verdict(progress: JobProgress, holder: str, request: CommitUpload) ->
                 f"upload {staging.upload.name!r} failed its validation and is not part of job {progress.job.job_id}: "
                 f"{staging.rejection}"
             )
+
+
+def _find_timely_staging(progress: JobProgress, holder: str, upload: BeginUpload) -> Staging | None:
+    """Return the staging of `upload` if it was complete at the cutoff, and awaits its commit."""
+    identity = holder, upload.name, upload.fingerprint, upload.row_count, upload.minimums
+    for each in progress.retained_stagings if progress.job.is_closed else ():
+        stored_identity = each.holder, each.upload.name, each.upload.fingerprint, each.upload.row_count, each.minimums
+        if each.state == "storing" and stored_identity == identity:
+            return each
+    return None
 
 
 def _find_version(used_ids: set[str], holder: str, upload: BeginUpload) -> int:

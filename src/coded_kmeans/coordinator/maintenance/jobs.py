@@ -20,7 +20,7 @@ from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, LEASE_PREFIX, Bat
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
 from coded_kmeans.coordinator.state.inventory_cache import InventoryCache, list_incomplete_objects
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.coordinator.state.uploads.missing_shares import list_unrepairable_objects
+from coded_kmeans.coordinator.state.uploads.missing_shares import is_upload_dispensable, list_unrepairable_objects
 from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging, parse_staging_id
 
 SCAN_SECONDS = 1.0
@@ -28,6 +28,8 @@ IDLE_TIMEOUT_SECONDS = 3600.0
 """An upload expires after this time without a new share, unless it is complete and enough of its shares may exist."""
 BLOCKED_TIMEOUT_SECONDS = 600.0
 """The total time for which a closed job waits for disks to return, once its workers report a segment as lost."""
+COMMIT_TIMEOUT_SECONDS = 60.0
+"""A closed job waits this long after its latest change for the commit of an upload that was complete at the cutoff."""
 
 logger = logging.getLogger(__name__)
 
@@ -40,8 +42,8 @@ class JobMaintenance:
         self._loop = asyncio.get_running_loop()
         self._scanned_at = self._loop.time()
         self._groups: Groups | None = None
-        self._idle_timers: dict[str, tuple[int | None, float]] = {}
-        """By staging id: the number of staged objects, which is None in a closed job, and the seconds at that value."""
+        self._idle_timers: dict[str, tuple[int, float]] = {}
+        """By staging id: a number that changes when the upload advances, and the seconds at that value."""
 
     async def maintain_jobs(self) -> None:
         context = self._context
@@ -68,7 +70,7 @@ class JobMaintenance:
         for staging in progress.validating_stagings:
             if await acknowledge_upload(self._context, progress, staging):
                 return
-        if progress.job.is_closed and not progress.validating_stagings:
+        if progress.job.is_closed and not progress.awaited_stagings:
             await lifecycle.seal_closed_job(self._context, progress)
 
     def _list_unused_names(self, staged_names: list[str]) -> set[str]:
@@ -100,19 +102,23 @@ class JobMaintenance:
         changed_groups = {index for index, members in enumerate(self._groups or groups) if members != groups[index]}
         self._groups = groups
         for progress in list(context.view.jobs.values()):
-            is_closed = progress.job.is_closed
+            job = progress.job
             for staging in progress.active_stagings:
                 resource = format_group_resource(staging.segments[0][0])
                 if not (lease := context.view.leases.get(resource)) or lease.coordinator_index != context.index:
                     continue
-                count = None if is_closed else object_counts[staging.staging_id]
-                previous_count, seconds = self._idle_timers.get(staging.staging_id, (-1, 0.0))
-                if count != previous_count:
+                fence, count = {LEASE_PREFIX + resource: lease.revision}, object_counts[staging.staging_id]
+                if job.is_closed:  # A commit may be queued behind those of other uploads.
+                    count = progress.revision if staging.state == "storing" else -1
+                previous_count, seconds = self._idle_timers.get(staging.staging_id, (None, 0.0))
+                if is_upload_dispensable(context, progress, staging):
+                    expired.append((progress, staging, fence))
+                elif count != previous_count:
                     seconds = 0.0
                 elif await self._needs_holder(progress, staging):
                     seconds += elapsed_seconds
                     if seconds > self._get_timeout_seconds(progress, staging, changed_groups):
-                        expired.append((progress, staging, {LEASE_PREFIX + resource: lease.revision}))
+                        expired.append((progress, staging, fence))
                 timers[staging.staging_id] = count, seconds
         self._idle_timers = timers
         for progress, staging, fence in expired:
@@ -125,6 +131,8 @@ class JobMaintenance:
         """`changed_groups` have just had a replacement. That worker's disk never returns."""
         if not progress.job.is_closed:
             return IDLE_TIMEOUT_SECONDS
+        if staging.state == "storing":
+            return COMMIT_TIMEOUT_SECONDS
         objects = list_unrepairable_objects(self._context, progress, staging).values()
         return 0.0 if any(each.group_index in changed_groups for each in objects) else BLOCKED_TIMEOUT_SECONDS
 

@@ -79,8 +79,12 @@ class JobRecords:
     @functools.cached_property
     def active_stagings(self) -> list[Staging]:
         """The unfinished uploads that can still become part of the job."""
-        states = ("validating",) if self.job.is_closed else ("validating", "storing")
-        return [each for each in self.stagings if each.state in states and self.job.state == "open"]
+        return self.retained_stagings if self.job.state == "open" else []
+
+    @functools.cached_property
+    def awaited_stagings(self) -> list[Staging]:
+        """The active stagings that are being validated, or that were complete at the cutoff."""
+        return [each for each in self.active_stagings if each.is_complete]
 
     @functools.cached_property
     def validating_stagings(self) -> list[Staging]:
@@ -95,7 +99,10 @@ class JobRecords:
     @functools.cached_property
     def retained_stagings(self) -> list[Staging]:
         """The active stagings, or those that a retry of the cancelled job would acknowledge."""
-        return self.active_stagings if self.job.state == "open" else self.complete_stagings
+        if self.job.accepts_uploads:
+            return [each for each in self.stagings if each.state != "discarded"]
+        is_kept = self.job.state == "open" or (self.job.keeps_complete_uploads and not self.has_replaced_shape)
+        return [each for each in self.stagings if each.is_complete and is_kept]
 
     @functools.cached_property
     def finished_validations(self) -> frozenset[int]:

@@ -35,6 +35,7 @@ from coded_kmeans.coordinator.state.catalog import (
     REPORTED_PREFIX,
     TOMBSTONE_PREFIX,
     TRANSACTION_SIZE,
+    encode_records,
     format_commit_key,
     format_data_prefix,
     format_manifest_key,
@@ -46,6 +47,7 @@ from coded_kmeans.coordinator.state.progress import JobProgress, ReadyTask
 from coded_kmeans.coordinator.state.request_fences import format_fence_prefix, read_job_fence
 from coded_kmeans.coordinator.state.results import can_commit
 from coded_kmeans.coordinator.state.speculation import list_speculative_batches
+from coded_kmeans.coordinator.state.uploads.cutoff import list_timely_stagings
 from coded_kmeans.coordinator.state.uploads.missing_shares import is_upload_blocked
 from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError, UnavailableError
@@ -79,14 +81,17 @@ def _change_state(
     return replace(job, state=state, reason=reason, ended_at=ended_at, state_version=version, suspect_sequences=())
 
 
+async def _read_stagings(context: Context, job: JobRecord) -> list[Staging]:
+    return await context.catalog.read_records(format_data_prefix(job.job_id, "staging/"), Staging)
+
+
 async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
     """Seal the job, or close it while uploads remain to be validated or excluded.
 
     The other records are read after `job`, so they match it if its revision still holds.
     """
-    stagings = await context.catalog.read_records(format_data_prefix(job.job_id, "staging/"), Staging)
     closed_job = replace(job, is_closed=True, state_version=job.state_version + 1)
-    if any(staging.state == "validating" for staging in stagings):
+    if any(staging.is_complete for staging in await _read_stagings(context, job)):
         return closed_job
     now = context.get_time()
     manifests = await context.catalog.read_manifests(job.job_id)
@@ -166,6 +171,10 @@ async def read_current_job(context: Context, job_id: str) -> tuple[JobRecord, in
         job, revision = await context.catalog.read_job(job_id)
         if not is_past_cutoff(context, job):
             return job, revision
+        stagings = list_timely_stagings(context, job, await _read_stagings(context, job))
+        values = encode_records({each.format_key(): each for each in stagings})
+        if not await context.catalog.write_in_chunks({JOB_PREFIX + job_id: revision}, values):
+            continue
         changed = await _seal_record(context, job)
         entry = _create_failure_entry(context, job, changed)
         entry = entry or create_job_entry(context, None, "seal", job, changed, cutoff=job.cutoff)
@@ -246,7 +255,7 @@ async def record_pending_seal(
     while excused_holders:
         fence = await read_job_fence(context, job_id, request_revision)
         progress = await read_progress(context, job_id)
-        job, stagings = progress.job, progress.validating_stagings
+        job, stagings = progress.job, progress.awaited_stagings
         if job.state != "open" or not job.is_closed or not stagings:
             return
         changed = _add_excused_holders(job, excused_holders, progress.manifests, [each.holder for each in stagings])
@@ -273,7 +282,7 @@ async def _apply_seal(context: Context, job: JobRecord, excused_holders: Sequenc
     """
     manifests = await context.catalog.read_manifests(job.job_id)
     progress = context.view.jobs.get(job.job_id)
-    validating_holders = {staging.holder for staging in progress.validating_stagings} if progress else set()
+    validating_holders = {staging.holder for staging in progress.awaited_stagings} if progress else set()
     changed = _add_excused_holders(job, excused_holders, manifests, validating_holders)
     is_closed = job.state == "open" and job.is_closed
     outcome = "cannot start" if is_closed else f"stays {job.state}"
@@ -312,6 +321,8 @@ async def _apply_action(context: Context, job: JobRecord, action: str, excused_h
             return await _apply_seal(context, job, excused_holders)
         case "cancel", "open" | "running":
             return _change_state(job, "cancelled", ended_at=context.get_time())
+        case "cancel", "failed" if not is_sealed:  # No seal request starts it, unless a retry has reopened it.
+            return replace(_change_state(job, "cancelled", ended_at=job.ended_at), is_closed=True)
         case "retry", "failed" | "cancelled" if is_sealed:
             return _change_state(job, "running", ended_at=None)
         case "retry", "cancelled" if job.is_closed:

@@ -63,6 +63,8 @@ class WorkerLink:
     minimum_lag: float = math.inf
     """The least difference between the local monotonic clock and that of a heartbeat."""
     objects: set[str] = field(default_factory=set)
+    store_times: dict[str, float] = field(default_factory=dict)
+    """As `InventoryChange.store_times`, for all staged `objects`."""
     record_digests: dict[str, str] = field(default_factory=dict)
     digest_message_count: int = 0
     record_reads: dict[str, asyncio.Future[bytes]] = field(default_factory=dict)
@@ -136,6 +138,8 @@ class WorkerRegistry:
         """The keys of `location_bitmaps` by job id."""
         self.staged_names: dict[str, None] = {}
         """Those of the staged objects."""
+        self._earlier_store_times: dict[int, dict[str, float]] = {}
+        """By worker index, the results of `get_store_time` at the end of its previous connection."""
         self.mask_names: dict[str, float] = {}
         """Those of the masks, each with the event loop's time of its first report, or -inf if a new link listed it."""
         self._object_change_counts: Counter[str] = Counter()
@@ -218,6 +222,12 @@ class WorkerRegistry:
         liveness = self._liveness[workers] = Liveness(responsive, timely & responsive, expiry_time)
         return liveness
 
+    def get_store_time(self, worker_index: int, name: str) -> float:
+        """Return an upper bound of the event loop's time at which the worker stored a staged object, or infinity."""
+        link = self.links.get(worker_index)
+        time = link.store_times[name] + link.minimum_lag if link and name in link.store_times else math.inf
+        return min(time, self._earlier_store_times.get(worker_index, {}).get(name, math.inf))
+
     def get_inventory_version(self, job_id: str) -> int:
         """Return a number that increases whenever the locations of the job's objects change."""
         return self.link_change_count + self._object_change_counts[job_id]
@@ -244,6 +254,9 @@ class WorkerRegistry:
                 added = list(map(sys.intern, message.added))  # All workers of a group report the same names.
                 link.objects.update(added)
                 link.objects.difference_update(message.removed)
+                link.store_times |= {sys.intern(name): time for name, time in message.store_times.items()}
+                for name in message.removed:
+                    link.store_times.pop(name, None)
                 if self.links.get(link.index) is link:
                     self._update_location_bitmaps(link.index, added, message.removed, link.last_seen)
                     self._object_change_counts.update(name.partition("/")[0] for name in (*added, *message.removed))
@@ -316,6 +329,9 @@ class WorkerRegistry:
     def _remove_link(self, link: WorkerLink) -> None:
         if self.links.get(link.index) is link:
             self._update_record_bitmaps(link, link.record_digests, is_added=False)
+            self._earlier_store_times[link.index] = {
+                name: self.get_store_time(link.index, name) for name in link.store_times
+            }
             del self.links[link.index]
             self._liveness.clear()
             self.link_change_count += 1

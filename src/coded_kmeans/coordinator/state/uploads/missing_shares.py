@@ -60,6 +60,12 @@ def is_upload_blocked(context: Context, progress: JobProgress, staging: Staging)
     )
 
 
+def is_upload_dispensable(context: Context, progress: JobProgress, staging: Staging) -> bool:
+    """Return whether `staging` blocks a closed job that a seal request has allowed to start without its holder."""
+    job = progress.job
+    return job.is_closed and staging.holder in job.excused_holders and is_upload_blocked(context, progress, staging)
+
+
 def list_awaited_workers(context: Context, progress: JobProgress, staging: Staging) -> list[int]:
     """Return the unusable or unreadable workers that may hold the shares without which `staging` cannot advance."""
     group_indexes = {each.group_index for each in list_unrepairable_objects(context, progress, staging).values()}

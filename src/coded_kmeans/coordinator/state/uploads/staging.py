@@ -3,6 +3,7 @@
     storing -> validating -> acknowledged: a manifest replaces the record
                           -> discarded: the record stays, as the tombstone of the rows that were already validated
 
+The cutoff ends a storing upload, unless it is complete. It then gets its `encoding_ids`, and awaits its commit.
 Every change also rewrites the job's record, so one revision covers a job, its manifests and its stagings.
 """
 
@@ -56,6 +57,11 @@ class Staging(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     @property
     def minimums(self) -> HolderMinimums:
         return self.upload.minimums
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether the seal waits for it."""
+        return self.state == "validating" or (self.state == "storing" and bool(self.encoding_ids))
 
     def format_key(self) -> str:
         return format_data_prefix(self.upload.job_id, "staging/") + self.staging_id
