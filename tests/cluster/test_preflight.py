@@ -83,10 +83,10 @@ def test_profile_check_names_a_worker_that_only_the_client_cannot_reach(tmp_path
 
 
 def test_small_absent_and_unwritable_disks_are_named(directory, monkeypatch):
-    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=400 * 2**20))
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=752 * 2**20, total=2**40))
     assert get_problems(preflight.check_host(directory, 20 * 2**20), "disk") == {}
     problems = get_problems(preflight.check_host(directory, 21 * 2**20), "disk").values()
-    assert ["400 MiB free, and the 5 data directories on it need 404 MiB" in each for each in problems] == [True] * 5
+    assert ["752 MiB free, and the 5 data directories on it need 756 MiB" in each for each in problems] == [True] * 5
     (job_directory := directory / "workers/0/data/job").mkdir(parents=True)
     (job_directory / "mask-0").write_bytes(bytes(4 * 2**20))
     assert get_problems(preflight.check_host(directory, 21 * 2**20), "disk") == {}

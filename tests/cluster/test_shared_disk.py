@@ -1,6 +1,7 @@
 """Workers whose data directories are on one file system."""
 
 import os
+import shutil
 from contextlib import ExitStack, closing, contextmanager
 
 import numpy as np
@@ -34,15 +35,22 @@ def open_job_on_one_disk(directory, mebibytes, **options):
 
 
 def test_upload_that_fits_only_one_of_the_workers_is_refused(tmp_path, monkeypatch):
-    with open_job_on_one_disk(tmp_path, 160, worker_count=6) as (holder, job_id):
+    with open_job_on_one_disk(tmp_path, 171, worker_count=6) as (holder, job_id):
         monkeypatch.setattr("coded_kmeans.client.transfer.upload.CommitUpload", None)  # It would not end.
         with pytest.raises(RefusedError, match="MiB of free disk"):
             holder.upload(job_id, ROWS, name="large")
 
 
 def test_idle_spares_get_no_part_of_the_free_space(tmp_path):
-    with open_job_on_one_disk(tmp_path, 320, worker_count=11, group_size=6) as (holder, job_id):
+    with open_job_on_one_disk(tmp_path, 384, worker_count=11, group_size=6) as (holder, job_id):
         assert holder.upload(job_id, ROWS[:150_000], name="large").row_count == 150_000
+
+
+def test_shares_leave_space_for_the_log_segments_of_etcd(tmp_path):
+    """etcd keeps five segments, and preallocates the next."""
+    with mount_tmpfs(tmp_path, 2048), closing(ObjectStore(tmp_path / "data", "worker-0", lambda _: 0.0)) as store:
+        usable_bytes = store.get_free_bytes()
+        assert usable_bytes > 2**30 and shutil.disk_usage(tmp_path).free - usable_bytes > 6 * 64 * 10**6
 
 
 def test_worker_does_not_access_the_volume_of_another_one(tmp_path, monkeypatch):

@@ -18,11 +18,11 @@ from coded_kmeans.cluster.link_check import Finding
 from coded_kmeans.coordinator.state.catalog import Placement
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.storage.mounts import check_mount_point
-from coded_kmeans.storage.objects import HOST_MARGIN_BYTES, peek_object
+from coded_kmeans.storage.objects import compute_host_margin, peek_object
 from coded_kmeans.storage.reserve import RESERVE_BYTES
 
-MINIMUM_FREE_BYTES = HOST_MARGIN_BYTES + RESERVED_DISK_BYTES + RESERVE_BYTES
-"""For each process. A worker with less accepts no upload."""
+MINIMUM_FREE_BYTES = RESERVED_DISK_BYTES + RESERVE_BYTES
+"""For each process, beside the file system's margin. A worker with less accepts no upload."""
 
 
 def _find_existing_directory(directory: Path) -> Path:
@@ -62,8 +62,10 @@ def check_disks(directories: Mapping[Path, Path], worker_directories: set[Path],
             findings.append(Finding("disk", str(directory), f"this user cannot write there: {error.strerror}"))
     for members in directories_by_device.values():
         workers = worker_directories.intersection(members)
-        free_bytes = shutil.disk_usage(_find_existing_directory(members[0])).free + sum(map(_count_mask_bytes, workers))
-        required_bytes, problem = len(members) * MINIMUM_FREE_BYTES + len(workers) * worker_bytes, None
+        usage = shutil.disk_usage(_find_existing_directory(members[0]))
+        free_bytes, problem = usage.free + sum(map(_count_mask_bytes, workers)), None
+        required_bytes = len(members) * MINIMUM_FREE_BYTES + len(workers) * worker_bytes
+        required_bytes += compute_host_margin(usage.total)
         if free_bytes < required_bytes:
             problem = (
                 f"its file system has {free_bytes >> 20} MiB free, and the {len(members)} data directories on it need "

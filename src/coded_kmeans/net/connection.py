@@ -6,6 +6,7 @@ The event loop receives the frames of all its connections in batches.
 
 import asyncio
 import atexit
+import contextlib
 import fcntl
 import itertools
 import logging
@@ -48,6 +49,10 @@ TCP_DELIVERY_COUNTERS = struct.Struct("2xBB116xQ")
 """`tcpi_retransmits`, `tcpi_probes` and `tcpi_bytes_acked`. The first two count timeouts since the last response."""
 SILENT_RETRANSMISSION_COUNT, SILENT_PROBE_COUNT = 5, 2
 """The first takes at least 6 s, and the second 10 s."""
+TCP_ACKNOWLEDGEMENT_AGE = struct.Struct("56xI")
+"""`tcpi_last_ack_recv`, in milliseconds."""
+SILENT_TIMEOUT_SECONDS, SILENCE_POLL_SECONDS = 60.0, 5.0
+"""Keepalive does not run while data is unacknowledged, and Linux before 6.15 retransmits it for 15 minutes."""
 
 logger = logging.getLogger(__name__)
 
@@ -78,7 +83,7 @@ def _ignore_frame(header: bytes, payload: Buffer) -> None:
 
 
 class TlsConnection:
-    """Implements `Connection`. It has no timeout: a paused peer only makes the queue grow."""
+    """Implements `Connection`. A paused peer only makes the queue grow, because its kernel still responds."""
 
     def __init__(self, tcp_socket: socket.socket, stream: Stream, peer: Identity) -> None:
         self.peer = peer
@@ -109,6 +114,13 @@ class TlsConnection:
         (kernel_bytes,) = struct.unpack("i", fcntl.ioctl(self._socket, termios.TIOCOUTQ, bytes(4)))
         is_silent = retransmission_count >= SILENT_RETRANSMISSION_COUNT or probe_count >= SILENT_PROBE_COUNT
         return DeliveryState(delivered_bytes, kernel_bytes + self.queued_bytes, is_silent)
+
+    def _close_if_silent(self) -> None:
+        with contextlib.suppress(OSError):  # An engine's connection to its worker is not TCP.
+            tcp_info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_ACKNOWLEDGEMENT_AGE.size)
+            (age_milliseconds,) = TCP_ACKNOWLEDGEMENT_AGE.unpack(tcp_info)
+            if age_milliseconds >= 1000 * SILENT_TIMEOUT_SECONDS and self.read_delivery_state().is_silent:
+                self.close()
 
     def start(self, on_frame: Callable[[bytes, Buffer], None], on_close: Callable[[], None]) -> None:
         self._attach_stream()
@@ -174,7 +186,13 @@ class _Dispatcher:
         self._poller = select.poll()
         self._poller.register(self.engine.fileno(), select.POLLIN)
         self._add_reader()
+        self._silence_timer = loop.call_later(SILENCE_POLL_SECONDS, self._close_silent_connections)
         _dispatchers[loop] = self
+
+    def _close_silent_connections(self) -> None:
+        self._silence_timer = self._loop.call_later(SILENCE_POLL_SECONDS, self._close_silent_connections)
+        for connection in list(self.connections.values()):
+            connection._close_if_silent()
 
     def _schedule_poll(self, interval_seconds: float) -> None:
         """Poll on a timer while there are frames. Adding the reader costs a kernel's walk over all connections."""
@@ -214,6 +232,7 @@ class _Dispatcher:
         if not self.connections:
             _dispatchers.pop(self._loop, None)  # Garbage collection clears it before a finalizer can close.
             if not self._loop.is_closed():
+                self._silence_timer.cancel()
                 self._loop.remove_reader(self.engine.fileno())
 
     def _deliver_events(self) -> None:

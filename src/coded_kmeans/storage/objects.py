@@ -26,7 +26,8 @@ from coded_kmeans.storage.mounts import find_mount_point, is_file_system_root, i
 from coded_kmeans.storage.reserve import DiskReserve
 
 FORMAT_VERSION = 1
-HOST_MARGIN_BYTES = 32 * 2**20
+HOST_MARGIN_BYTES = 512 * 2**20
+"""etcd keeps five log segments of 64 MB and preallocates a sixth. The rest is for its database and for the logs."""
 """Shares leave this much free, or a quarter of a smaller file system, which may also hold the metadata store."""
 
 _MAGIC = b"CKMO"
@@ -39,6 +40,10 @@ _TEMPORARY_SUFFIX = ".tmp"
 _WRITE_ATTEMPT_COUNT = 3
 RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 """They say nothing about the file."""
+
+
+def compute_host_margin(file_system_bytes: int) -> int:
+    return min(HOST_MARGIN_BYTES, file_system_bytes // 4)
 
 
 class ObjectStore:
@@ -188,7 +193,7 @@ class ObjectStore:
 
     def _measure_usable_bytes(self) -> int:
         usage = shutil.disk_usage(self._directory)
-        return usage.free - (min(HOST_MARGIN_BYTES, usage.total // 4) if self._has_margin else 0)
+        return usage.free - (compute_host_margin(usage.total) if self._has_margin else 0)
 
     def _check_margin(self, byte_count: int) -> None:
         if self._has_margin and self._measure_usable_bytes() < byte_count:
