@@ -94,7 +94,7 @@ class Model:
                 return self._increase_number("fence", basis, fence)
             case Action.RECONCILE:
                 self.divergent_view_states = set()
-                generation = machine.activate_generation(basis.generation, basis.generation.number, 0)
+                generation = machine.activate_generation(basis.generation, basis.generation.number, 0, "")
                 return self._increase_number("activation", basis, generation)
             case EndGeneration():
                 self.interrupt_store()

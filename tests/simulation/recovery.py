@@ -50,6 +50,9 @@ class RecoveryCluster(SimulatedCluster):
             name: self.add_machine("admin" if name == "admin" else "holder", name, self._run_client)
             for name in ("admin", *ROWS)
         }
+        self._wait_for_start()
+
+    def _wait_for_start(self):
         self.advance_time(2)
 
     async def _run_client(self, machine, network):

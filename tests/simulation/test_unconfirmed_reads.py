@@ -196,7 +196,7 @@ def test_creation_depends_on_no_unconfirmed_change_of_another_job_with_its_name(
             with pytest.raises(UnavailableError, match=f"latest change of job {job_ids[0]}"):
                 create_named_job()
             cluster.restart_coordinators(cluster.empty_store)
-        expected = ["open"] if method in ("cancel_job", "seal_job") else []
+        expected = ["open"] if method else []
         assert [each.state for each in cluster.call("admin", "list_jobs")] == expected
 
 

@@ -91,6 +91,8 @@ class StoreRecord(Message, frozen=True):
     """The RecordDigests received on this connection. A worker that has sent more does not store a generation."""
     audit_entries: dict[str, bytes] = msgspec.field(default_factory=dict)
     """Pending entries by object name. The worker stores the record only after them."""
+    replaces_job: bool = False
+    """Whether this job record supersedes the worker's even if it does not extend that. It needs the same count."""
 
 
 class StoreAuditEntries(Message, frozen=True):

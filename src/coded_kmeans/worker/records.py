@@ -34,7 +34,7 @@ from coded_kmeans.storage.objects import RESOURCE_ERRNOS
 from coded_kmeans.worker.audit import AuditStore
 from coded_kmeans.worker.shares import ShareStore
 
-RESULT_KINDS = ("centers", "release", "labels", "counts", "fallback", "statistics")
+RESULT_KINDS = ("centers", "release", "labels", "counts", "fallback", "statistics", "history")
 READ_RETRY_SECONDS = 1.0
 RETAINED_FENCE_COUNT = 3
 """The latest fence may be unconfirmed. A reconciliation then uses the two before it."""
@@ -127,17 +127,18 @@ class RecordStore:
         job_id, kind, _ = parse_object_name(name := message.name)
         if name in self._pending_names or self._get_digest(name) is not None:
             return
-        earlier_writes = list(self._pending_names.values()) if kind == "generation" else []
+        needs_comparison = kind == "generation" or message.replaces_job
+        earlier_writes = list(self._pending_names.values()) if needs_comparison else []
         self._pending_names[name] = asyncio.Event()
         try:
             for event in earlier_writes:
                 await event.wait()
-            if kind == "generation" and count_digest_messages() != message.digest_message_count:
+            if needs_comparison and count_digest_messages() != message.digest_message_count:
                 return
             async with self._locks.setdefault(name if job_id == CLUSTER_SCOPE else job_id, asyncio.Lock()):
                 if kind != "revocation":
                     self._check_generation(message.generation_number)
-                if await self._has_contradiction(name, bytes(data)):
+                if not message.replaces_job and await self._has_contradiction(name, bytes(data)):
                     raise RefusedError(f"record {name} contradicts the records that the worker holds")
                 await self.audit.store_pending_entries(message.audit_entries)
                 await self._store.write(name, data)

@@ -75,18 +75,31 @@ class Outbox:
         """By key, when the change was first found not to be in effect."""
         self._first_records: dict[str, ExpectedRecords] = {}
         """By key, the records of the first view with the change. Those of a later view may never get copies."""
+        self._effects: dict[tuple[int, str], bool] = {}
+        """By the view's `reset_count` and key, whether the change was in effect when its job was last seen."""
 
     def _get_entries(self) -> dict[str, _PendingEntry]:
         view = self._context.view
         if self._source is not view.pending_audit_entries:
             self._source, self._entries, self._attachments = view.pending_audit_entries, {}, defaultdict(list)
+            earlier_effects, self._effects = self._effects, {}
             for key, stored in view.pending_audit_entries.items():
                 if entry := decode_entry(stored.value):
                     name = format_pending_name(key, entry)
                     self._entries[key] = pending = _PendingEntry(entry, stored.value, stored.revision, name)
-                    if stored.revision > view.audit_version or is_in_effect(view, entry):
+                    is_unknown = entry.is_change and entry.action != "delete" and entry.job_id in view.tombstones
+                    effect = earlier_effects.get((view.reset_count, key)) if is_unknown else is_in_effect(view, entry)
+                    if effect is not None:
+                        self._effects[view.reset_count, key] = effect
+                    # The copies of a deleted job's entry are taken as proof of its change.
+                    if effect or stored.revision > view.audit_version:
                         self._add_attachment(pending)
         return self._entries
+
+    def _is_dropped(self, key: str) -> bool:
+        """A deleted job may have had any change, unless it was seen without that one."""
+        self._get_entries()
+        return self._effects.get((self._context.view.reset_count, key)) is False
 
     def _add_attachment(self, pending: _PendingEntry) -> None:
         entry = pending.entry
@@ -190,7 +203,7 @@ class Outbox:
     def _find_outcome(self, key: str, pending: _PendingEntry) -> Outcome:
         """Ignores conflicts."""
         context, entry = self._context, pending.entry
-        if not is_in_effect(context.view, entry):
+        if self._is_dropped(key):
             return "undone"
         counts = context.count_members(self._copies.get_locations(pending.object_name))
         if not entry.is_change or min(counts) >= context.read_quorum:
@@ -239,9 +252,9 @@ class Outbox:
 
     async def encode_outcomes(self, keys: Collection[str]) -> EncodedEntries:
         """Return the entries of `keys` with their current outcomes. The store must have every entry that conflicts."""
-        pending, view = self._get_entries(), self._context.view
+        pending = self._get_entries()
         entries = {key: replace(pending[key].entry, outcome=self._find_outcome(key, pending[key])) for key in keys}
-        effective = {key: pending[key].entry for key in self.list_keys() if is_in_effect(view, pending[key].entry)}
+        effective = {key: pending[key].entry for key in self.list_keys() if not self._is_dropped(key)}
         for key in await self._list_conflicting_keys(effective, entries.keys() & effective.keys()):
             entries[key] = replace(entries[key], outcome="undone")
         return {key: encode_record(entry) for key, entry in entries.items()}
@@ -252,7 +265,7 @@ class Outbox:
             return self._has_attainable_copies(self._copies.get_locations(pending.object_name))
         if not self._publisher.table.is_consistent(entry.job_id or CLUSTER_SCOPE):
             return False
-        if not is_in_effect(context.view, entry):
+        if self._is_dropped(key):
             return now >= self._absence_times.setdefault(key, now) + UNDO_DELAY_SECONDS
         quorum, scope = context.cluster.group.quorum, entry.job_id or CLUSTER_SCOPE
         if self._count_record_copies(key, entry) >= quorum:

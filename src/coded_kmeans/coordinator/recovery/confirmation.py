@@ -35,6 +35,8 @@ COPY_TIMEOUT_SECONDS = 2.0
 COPY_POLL_SECONDS = 0.05
 MAXIMUM_POLL_GAP_SECONDS = 2 * COPY_POLL_SECONDS
 """A longer poll means that the coordinator was busy or paused, which says nothing about the workers."""
+REPORTED_DELETIONS_KEY = REPORTED_PREFIX + "deletions"
+"""The revision up to which every tombstone has been on 2 S + 1 workers of each group."""
 
 EarlierUploads: TypeAlias = Literal["never", "if_closed", "always"]
 """When a read may omit unconfirmed changes of the uploads. No holder can withdraw those of a closed job."""
@@ -65,6 +67,8 @@ class Confirmation:
         """By job id, the view's `session` and a lower bound of the position under REPORTED_PREFIX."""
         self._reported_uploads: dict[str, dict[tuple[int, ...], _Uploads]] = {}
         """By job id and `_get_uploads_key`, those of the durable states that REPORTED_PREFIX may hold."""
+        self._reported_deletions = 0, 0
+        """The view's `reset_count`, and a value that REPORTED_DELETIONS_KEY has had."""
 
     def _get_responsive_workers(self) -> int:
         return self._context.registry.get_responsive_bitmap(list(self._context.registry.links))
@@ -123,26 +127,42 @@ class Confirmation:
                 await self.confirm_change(job_id)
 
     async def check_durable_deletions(self, job_id: str | None = None) -> None:
-        """Raise UnavailableError unless a read may omit the deleted jobs, or only `job_id` if that one is deleted.
-
-        2 S + 1 copies in one group suffice, so a coordinator that is cut off from another group still resolves names.
-        """
-        context, publisher = self._context, self._publisher
+        """Raise UnavailableError unless a read may omit the deleted jobs, or only `job_id` if that one is deleted."""
+        context = self._context
         await context.view.refresh()
-        for each in sorted(context.view.tombstones.keys() & {job_id} if job_id else context.view.tombstones):
-            records, workers = (
-                publisher.table.get_records(each),
-                ~build_bitmap(context.view.generation.unverified_workers),
-            )
-            for version in records:
-                workers &= publisher.table.get_replicas(version)
-            if max(publisher.count_copies(each, records), *context.count_members(workers)) < context.read_quorum:
+        job_ids = context.view.tombstones.keys() & {job_id} if job_id else context.view.tombstones
+        for each in sorted(job_ids):
+            if not self._publisher.has_durable_deletion(each) and not await self._is_deletion_reported(each):
                 _, count = await self._wait_for_copies(each, lambda: context.read_quorum)
                 if count < context.read_quorum:
                     raise UnavailableError(
                         f"the deletion of job {each} is unconfirmed: {count} workers of a group have stored it, "
                         f"and {context.read_quorum} are needed; other jobs can still be read by their ids"
                     )
+
+    async def _is_deletion_reported(self, job_id: str) -> bool:
+        """Return whether a coordinator has seen the tombstone's copies. This one may reach only some groups."""
+        view = self._context.view
+        if (revision := view.tombstones.get(job_id)) is None:
+            return False
+        if self._reported_deletions < (view.reset_count, revision):
+            reset_count, entry = view.reset_count, await self._context.catalog.store.get(REPORTED_DELETIONS_KEY)
+            data = entry.value.rpartition(b":")[0] if entry else b""
+            is_intact = entry is not None and entry.value == _append_checksum(data)
+            self._reported_deletions = reset_count, int(data) if is_intact else 0
+        return self._reported_deletions >= (view.reset_count, revision)
+
+    async def _report_deletions(self) -> None:
+        view = self._context.view
+        reset_count, conditions = view.reset_count, {GENERATION_KEY: view.generation_revision}
+        revisions = {
+            key: each for key, each in view.tombstones.items() if (reset_count, each) > self._reported_deletions
+        }
+        if revisions and all(map(self._publisher.has_durable_deletion, revisions)):
+            revision = max(revisions.values())
+            values = {REPORTED_DELETIONS_KEY: _append_checksum(b"%d" % revision)}
+            if await self._context.catalog.store.transact(conditions, values):
+                self._reported_deletions = reset_count, revision
 
     async def confirm_generation(self) -> None:
         """Raise UnavailableError unless Q workers of each group hold the generation and the placement."""
@@ -164,7 +184,7 @@ class Confirmation:
     def _list_uncopied_stagings(self, progress: JobProgress) -> list[Staging]:
         """Return the complete uploads that a loss of the store could remove. A closing is shown only with them."""
         job, stagings = progress.job, []
-        for staging in progress.validating_stagings if job.accepts_uploads else ():
+        for staging in progress.validating_stagings:
             version = RecordVersion(staging.format_record_name(), "")
             if self._publisher.count_copies(job.job_id, {version: staging}) < self._context.read_quorum:
                 stagings.append(staging)
@@ -252,6 +272,8 @@ class Confirmation:
             del self._reported_uploads[job_id]
         if not is_partitioned and not context.view.is_reconciled:
             return
+        if context.cluster.group_count > 1:
+            await self._report_deletions()
         for job_id in list(context.view.jobs):
             progress = context.view.jobs.get(job_id)
             if not progress or (progress.job.state == "succeeded" and not is_partitioned):

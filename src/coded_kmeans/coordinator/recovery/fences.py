@@ -9,15 +9,15 @@ import operator
 from typing import NamedTuple
 
 import msgspec
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict
 
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.record_versions import RecordVersion
-from coded_kmeans.api.records import CLUSTER_SCOPE, decode_record, format_generation_name
+from coded_kmeans.api.records import CLUSTER_SCOPE, decode_record
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.record_merge import Votes
 from coded_kmeans.coordinator.recovery.record_reader import RecordReader
-from coded_kmeans.coordinator.recovery.record_table import RecordBitmaps, create_version
+from coded_kmeans.coordinator.recovery.record_table import RecordBitmaps, create_previous_version
 from coded_kmeans.coordinator.state.catalog import Generation
 from coded_kmeans.coordinator.state.view import MetadataView
 
@@ -51,12 +51,12 @@ class Fence(NamedTuple):
     current_workers: int
     """The bitmap of the workers that are not stale."""
 
-    def _may_be_confirmed(self, scope: str, name: str, record_count: int) -> bool:
+    def _may_be_confirmed(self, scope: str, name: str, has_only_job_records: bool) -> bool:
         _, kind, suffix = parse_object_name(name)
         if scope == CLUSTER_SCOPE:
             return kind != "placement" or int(suffix) >= (self.record.spare_count or 0)
         if (job := self.record.jobs.get(scope)) is None:  # A view omits a damaged job, so only a creation is rejected.
-            return kind != "job" or record_count > 1
+            return kind != "job" or not has_only_job_records
         if kind == "job":
             return int(suffix) <= job.state_version
         if kind == "commit":
@@ -71,10 +71,11 @@ class Fence(NamedTuple):
         current_names = {version.name for version in current.bitmaps}
         state_version = max((int(suffix) for suffix, _ in current.list_versions("job")), default=0)
         kept, other_seal_replicas = dict(current.bitmaps), 0
+        has_only_job_records = all(parse_object_name(each.name)[1] == "job" for each in bitmaps)
         for version in sorted(bitmaps.keys() - kept.keys()):  # A seal precedes the commits.
             _, kind, suffix = parse_object_name(version.name)
             replicas = bitmaps[version] & ~(other_seal_replicas if kind == "commit" else 0)
-            is_kept = self._may_be_confirmed(scope, version.name, len(bitmaps))
+            is_kept = self._may_be_confirmed(scope, version.name, has_only_job_records)
             if scope != CLUSTER_SCOPE:
                 is_kept &= version.name not in current_names and not (kind == "job" and int(suffix) < state_version)
                 # At most 2 S members are stale, unless more than S disks were rolled back.
@@ -86,28 +87,29 @@ class Fence(NamedTuple):
         return kept
 
 
-async def fetch_latest_fence(reader: RecordReader, bitmaps: RecordBitmaps) -> Fence | None:
-    """`bitmaps` has the replicas of the cluster's records. Return None if none of those is a fence."""
+async def fetch_latest_fences(reader: RecordReader, bitmaps: RecordBitmaps) -> list[Fence]:
+    """Return each worker's latest fence, starting with the latest. `bitmaps` has the cluster records' replicas."""
+    generations: dict[RecordVersion, GenerationCopy] = {}
 
     async def fetch_generation(version: RecordVersion) -> GenerationCopy:
-        return decode_record(await reader.fetch_record(version, bitmaps[version]), GenerationCopy)
+        if version not in generations:
+            generations[version] = decode_record(await reader.fetch_record(version, bitmaps[version]), GenerationCopy)
+        return generations[version]
 
-    votes = Votes(bitmaps)
+    votes, fences, fenced_workers = Votes(bitmaps), [], 0
     numbers = {version: int(suffix) for suffix, version in votes.list_versions("generation")}
     versions = sorted(numbers, key=lambda each: (numbers[each], bitmaps[each].bit_count()), reverse=True)
     for version in versions:
-        if (fence := await fetch_generation(version)).fence_count:
-            break
-    else:
-        return None
-    previous = create_version(
-        format_generation_name(fence.number - 1), replace(fence, fence_id=fence.previous_fence_id)
-    )
-    current_bitmaps = (bitmaps[each] for each in versions if each == previous or numbers[each] >= fence.number)
-    current_workers, spare_count = functools.reduce(operator.or_, current_bitmaps), fence.spare_count or 0
-    if any(int(suffix) < spare_count for suffix, _ in votes.list_versions("placement")):
-        # Replaced workers can form a quorum that knows nothing of a confirmed replacement.
-        for version in [each for each in versions if not bitmaps[each] & current_workers]:
-            if (other := await fetch_generation(version)).fence_count and (other.spare_count or 0) < spare_count:
-                current_workers |= bitmaps[version]
-    return Fence(fence, current_workers)
+        if not bitmaps[version] & ~fenced_workers or not (fence := await fetch_generation(version)).fence_count:
+            continue
+        fenced_workers |= bitmaps[version]
+        previous = create_previous_version(fence)
+        current_bitmaps = (bitmaps[each] for each in versions if each == previous or numbers[each] >= fence.number)
+        current_workers, spare_count = functools.reduce(operator.or_, current_bitmaps), fence.spare_count or 0
+        if any(int(suffix) < spare_count for suffix, _ in votes.list_versions("placement")):
+            # Replaced workers can form a quorum that knows nothing of a confirmed replacement.
+            for each in [each for each in versions if not bitmaps[each] & current_workers]:
+                if (other := await fetch_generation(each)).fence_count and (other.spare_count or 0) < spare_count:
+                    current_workers |= bitmaps[each]
+        fences.append(Fence(fence, current_workers))
+    return fences

@@ -277,13 +277,21 @@ def finish_restore(generation: Generation, snapshot_number: int, fence_id: str) 
     return replace(generation, state="reconciling", snapshot_number=snapshot_number, fence_id=fence_id)
 
 
-def activate_generation(generation: Generation, ballot_number: int, unverified_workers: int) -> Generation:
+def activate_generation(
+    generation: Generation,
+    ballot_number: int,
+    unverified_workers: int,
+    fence_id: str,
+    rejected_records: tuple[str, ...] = (),
+) -> Generation:
     """Q workers of each group must hold generation `ballot_number`, or a ballot for it."""
     return replace(
         generation,
         state="active",
         number=ballot_number + 1,
         unverified_workers=tuple(iterate_bitmap(unverified_workers)),
+        fence_id=fence_id,
+        rejected_records=rejected_records,
         fence_count=0,
         spare_count=None,
         snapshot_number=None,
@@ -301,6 +309,7 @@ def add_fence(generation: Generation, placement: Placement, absent_workers: int,
         fence_id=fence_id,
         previous_fence_id=generation.fence_id,
         spare_count=placement.rank,
+        rejected_records=(),
         has_placement_fences=True,
     )
 

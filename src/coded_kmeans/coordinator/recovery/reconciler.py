@@ -6,7 +6,9 @@ generation's revision.
 
 import asyncio
 import contextlib
+import functools
 import logging
+import operator
 import secrets
 from collections.abc import AsyncIterator, Mapping
 from typing import NamedTuple, cast
@@ -19,11 +21,11 @@ from coded_kmeans.api.record_versions import RecordVersion
 from coded_kmeans.api.records import CLUSTER_SCOPE, decode_record, encode_record, format_ballot_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.confirmation import COPY_TIMEOUT_SECONDS
-from coded_kmeans.coordinator.recovery.fences import fetch_latest_fence
+from coded_kmeans.coordinator.recovery.fences import fetch_latest_fences
 from coded_kmeans.coordinator.recovery.machine import activate_generation
 from coded_kmeans.coordinator.recovery.record_merge import JobMerge, Votes, Writes, list_unconfirmed_keys, merge_cluster
 from coded_kmeans.coordinator.recovery.record_reader import RecordReader
-from coded_kmeans.coordinator.recovery.record_table import RecordBitmaps, RecordTable
+from coded_kmeans.coordinator.recovery.record_table import RecordBitmaps, RecordTable, compute_version_id
 from coded_kmeans.coordinator.state.audit import create_entry, stamp_entries
 from coded_kmeans.coordinator.state.catalog import (
     GENERATION_KEY,
@@ -51,10 +53,10 @@ class _Evidence(NamedTuple):
     """No generation that was ever written has a number above this plus 1."""
     is_outdated: bool
     """Whether the workers have continued without the store's content."""
-    trusted_workers: int
-    trusted_records: dict[str, RecordBitmaps]
+    verified_workers: int
+    reported_records: Mapping[str, RecordBitmaps]
     accepted_records: dict[str, RecordBitmaps]
-    """Those of `trusted_records` that may have been confirmed, and all revocations."""
+    """Those of `reported_records` that may have been confirmed or shown, and all revocations."""
 
 
 def _restrict_records(records: Mapping[str, RecordBitmaps], workers: int) -> dict[str, RecordBitmaps]:
@@ -110,15 +112,17 @@ class Reconciler:
             if not await self._merge_cluster(evidence, reporting, revision):
                 return None
             # An absent spare stays trusted: it may hold a replacement that the reporting workers have missed.
-            trusted = evidence.trusted_workers | build_bitmap(view.placement.spare_workers) & ~connected
-            trusted &= ~await self._find_outvoted_workers(evidence, await self._merge_jobs(evidence, revision))
+            trusted = evidence.verified_workers | build_bitmap(view.placement.spare_workers) & ~connected
+            rejected = await self._list_rejected_records(evidence, await self._merge_jobs(evidence, revision))
+            trusted &= ~functools.reduce(operator.or_, rejected.values(), 0)
             await self._store_ballot(evidence.ballot_number)
             session, unverified = view.session, ~trusted & (1 << len(context.cluster.worker_addresses)) - 1
             generation = replace(generation, cluster_id=context.cluster.cluster_id)
             writes: Writes = dict.fromkeys(each.key for each in await context.catalog.store.get_range(REPORTED_PREFIX))
             await self._apply_writes(writes, revision)
             writes = create_entry(context, None, "reconcile", generation_id=generation.generation_id)
-            generation = activate_generation(generation, evidence.ballot_number, unverified)
+            fence_id, rejected_ids = secrets.token_hex(8), tuple(sorted(map(compute_version_id, rejected)))
+            generation = activate_generation(generation, evidence.ballot_number, unverified, fence_id, rejected_ids)
             await self._apply_writes({GENERATION_KEY: generation, **writes}, revision)
             logger.info("cluster generation %s is active", generation.generation_id)
             return session
@@ -159,6 +163,7 @@ class Reconciler:
     async def _evaluate_reports(
         self, records: Mapping[str, RecordBitmaps], reporting: int, stored: Generation
     ) -> _Evidence:
+        """Omit a reported record only with a proof that it is unconfirmed (docs/metadata.md, "Evidence")."""
         context, bitmaps, previous, trusted = self._context, records[CLUSTER_SCOPE], stored, reporting
         votes = Votes(bitmaps)
         if generations := votes.select_versions("generation"):
@@ -166,12 +171,10 @@ class Reconciler:
             if int(number) >= stored.number:
                 workers = bitmaps[generations[number]]
                 previous = decode_record(await self._reader.fetch_record(generations[number], workers), Generation)
-                if context.contains_quorums(workers):  # Another member's volume may predate that generation.
+                if context.contains_quorums(workers):  # These reports alone reveal every confirmed record.
                     trusted &= workers | build_bitmap(context.view.placement.spare_workers)
-        trusted &= self._table.get_trusted_workers(previous)
-        trusted_records = _restrict_records(records, trusted)
-        accepted = dict(trusted_records)
-        if fence := await fetch_latest_fence(self._reader, bitmaps):
+        accepted = _restrict_records(records, trusted)
+        for fence in (fences := await fetch_latest_fences(self._reader, bitmaps)):
             accepted = {
                 scope: fence.remove_unconfirmed_records(context, scope, each) for scope, each in accepted.items()
             }
@@ -182,9 +185,10 @@ class Reconciler:
             has_other_fence = stored_number == previous.number and stored.fence_id != previous.fence_id
             is_outdated = stored_number < previous.number or has_other_fence
         else:
-            is_outdated = fence is not None or self._has_later_records(trusted_records)
+            is_outdated = bool(fences) or self._has_later_records(accepted)
         ballot_number = max([previous.number, *map(int, votes.select_versions("ballot"))])
-        return _Evidence(previous, ballot_number, is_outdated, trusted, trusted_records, accepted)
+        verified = trusted & ~self._table.find_unverified_workers(previous)
+        return _Evidence(previous, ballot_number, is_outdated, verified, records, accepted)
 
     def _has_later_records(self, records: Mapping[str, RecordBitmaps]) -> bool:
         """Return whether 2 S + 1 members of a group hold a record of a job that the store lacks.
@@ -253,22 +257,19 @@ class Reconciler:
                 logger.info("job %s: recovered from the workers' records", job_id)
         return merged_jobs
 
-    async def _find_outvoted_workers(self, evidence: _Evidence, merged_jobs: Writes) -> int:
-        """Return the workers with a record that the merge has rejected. Any other difference remains evidence."""
-        view, table, workers = self._context.view, self._table, 0
+    async def _list_rejected_records(self, evidence: _Evidence, merged_jobs: Writes) -> dict[RecordVersion, int]:
+        """Return the replicas of the records that the merge has omitted. Any other difference remains evidence."""
+        view, table, rejected = self._context.view, self._table, {}
         view.invalidate(merged_jobs)
         await view.refresh()
-        for job_id, bitmap in table.find_divergent_scopes(workers=-1).items():
-            if (progress := view.stored_jobs.get(job_id)) and progress.job == merged_jobs.get(job_id):
-                workers |= bitmap
-        for version, difference in table.list_differences(CLUSTER_SCOPE).items():
-            is_rejected = difference == "missing" and version in evidence.trusted_records[CLUSTER_SCOPE]
-            if (is_rejected or difference == "conflicting") and parse_object_name(version.name)[1] == "placement":
-                workers |= table.get_replicas(version)
-        for scope, bitmaps in evidence.trusted_records.items():
-            for version in bitmaps.keys() - evidence.accepted_records[scope].keys():
-                workers |= bitmaps[version] if table.is_divergent(scope, [version]) else 0
-        return workers
+        for scope, bitmaps in evidence.reported_records.items():
+            progress, accepted = view.stored_jobs.get(scope), evidence.accepted_records[scope]
+            is_merged = progress is not None and progress.job == merged_jobs.get(scope)
+            for version in bitmaps.keys() - table.get_records(scope).keys():
+                is_decided = is_merged or version not in accepted or parse_object_name(version.name)[1] == "placement"
+                if is_decided and table.is_divergent(scope, [version]):
+                    rejected[version] = bitmaps[version]
+        return rejected
 
     async def _store_ballot(self, number: int) -> None:
         """Raise UnavailableError unless Q workers of each group hold generation `number`, or a ballot for it.

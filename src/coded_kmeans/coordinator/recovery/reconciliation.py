@@ -1,7 +1,9 @@
 """The coordinator's interface to recovery. It executes the instructions of `machine`, and decides nothing itself."""
 
 import asyncio
+import functools
 import logging
+import operator
 import secrets
 import weakref
 from collections.abc import Mapping
@@ -107,14 +109,19 @@ class Recovery:
             await self._fence_complete_cluster()
 
     async def _fence_complete_cluster(self) -> None:
-        """Spare the session's first change its fence. While every worker is up, a fence makes none unverified."""
+        """Spare the session's first change its fence, if that makes no further worker unverified.
+
+        It also gives the workers the proof that the records which a reconciliation has missed are unconfirmed.
+        """
         context, state, placement = self._context, self._get_state(), self._context.view.placement
         if context.view.is_reconciled and state.agreement == Agreement.QUORUM and state.fencing < Fencing.CONFIRMED:
             workers = sorted({index for _, index in placement.former_members}.union(*placement.groups))
             available = context.registry.get_responsive_bitmap(workers) & self._collect_reports()
-            if all(
-                available >> each & 1 and not context.registry.links[each].heartbeat.write_error for each in workers
-            ):
+            available &= ~build_bitmap(i for i, link in context.registry.links.items() if link.heartbeat.write_error)
+            generation = context.view.generation
+            absent = build_bitmap(workers) & ~available
+            absent &= -1 if generation.fence_count else ~build_bitmap(generation.unverified_workers)
+            if not absent and context.contains_quorums(available):
                 await self._confirm_fence()
 
     @property
@@ -244,16 +251,22 @@ class Recovery:
         context, generation = self._context, self._context.view.generation
         copies = self._table.list_unconfirmed_copies()
         responsive = context.registry.get_responsive_bitmap(list(context.registry.links))
+        unverified = self._table.find_unverified_workers(generation) & responsive
+        outdated_jobs = self._table.list_outdated_jobs(unverified & ~build_bitmap(copies))
         # Such a worker receives no record that would replace an unreadable one, and its own copies count for nothing.
-        unreadable = context.get_unread_record_bitmap() & ~self._table.get_trusted_workers(generation)
+        unreadable = context.get_unread_record_bitmap() & unverified
         unreadable *= self._state.agreement == Agreement.QUORUM
-        if (copies or unreadable) and self._loop.time() >= self._next_deletion_time:
+        if (copies or unreadable or outdated_jobs) and self._loop.time() >= self._next_deletion_time:
             self._next_deletion_time = self._loop.time() + SCAN_SECONDS / 2
             for index in iterate_bitmap(responsive):
                 message = DeleteRecords(copies.get(index, {}), generation.number, bool(unreadable >> index & 1))
                 if message.digests or message.includes_unreadable:
                     context.registry.links[index].send(message)
-        verified = machine.trust_workers(generation, responsive & ~build_bitmap(copies) & self._collect_reports())
+            for version, workers in outdated_jobs.items():
+                for index in iterate_bitmap(workers):
+                    self.publisher.replace_job_record(index, version)
+        pending = functools.reduce(operator.or_, outdated_jobs.values(), build_bitmap(copies))
+        verified = machine.trust_workers(generation, responsive & ~pending & self._collect_reports())
         if (verified := replace(verified, cluster_id=context.cluster.cluster_id)) != generation:
             await self._write_generation(verified)
 
@@ -277,6 +290,8 @@ class Recovery:
         for group_index, count in enumerate(self._context.count_members(reporting_workers)):
             if count < required_count:
                 reason = f"{count} workers of group {group_index} have reported, and {required_count} are needed"
+                absent = [each for each in self._context.get_members(group_index) if not reporting_workers >> each & 1]
+                reason += f"; it waits for workers {sorted(absent)}"
                 workers = list(iterate_bitmap(self._context.get_unread_record_bitmap()))
                 return f"{reason}; workers {workers} cannot read their records" if workers else reason
         return None

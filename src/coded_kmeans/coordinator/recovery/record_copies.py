@@ -98,6 +98,10 @@ class RecordPublisher:
             workers &= bitmaps.get(version, 0)
         return context.contains_quorums(workers) and self.table.is_consistent(job_id)
 
+    def has_durable_deletion(self, job_id: str) -> bool:
+        """Return whether the job's tombstone has been seen on 2 S + 1 workers of each group."""
+        return self.count_copies(job_id, self.table.get_records(job_id)) >= self._context.read_quorum
+
     def _send_records(self, workers: int, records: ExpectedRecords, versions: Iterable[RecordVersion]) -> bool:
         """Send the `versions` that the workers in the bitmap lack. Return whether any worker lacks one."""
         context, now, is_incomplete = self._context, self._loop.time(), False
@@ -132,6 +136,12 @@ class RecordPublisher:
                     link.send_record(StoreRecord(name, context.view.generation.number, count), payload)
                     times[key] = now + RESEND_SECONDS
         return is_incomplete
+
+    def replace_job_record(self, worker_index: int, version: RecordVersion) -> None:
+        """Send the view's job record `version` to an unverified worker, whose earlier one may be unconfirmed."""
+        link, number = self._context.registry.links[worker_index], self._context.view.generation.number
+        payload = encode_record(self.table.get_records(get_record_scope(version.name))[version])
+        link.send_record(StoreRecord(version.name, number, link.digest_message_count, replaces_job=True), payload)
 
     def publish_pending_records(self, workers: int, scope: str) -> None:
         """Send those records of `scope` that have not been on Q workers of each group yet."""

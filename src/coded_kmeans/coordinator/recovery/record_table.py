@@ -3,9 +3,13 @@
 Workers store a record only after its transaction, so one that the view lacks proves that the store has lost writes.
 """
 
+import functools
 import logging
+import operator
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Literal, TypeAlias
+
+from msgspec.structs import replace
 
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.record_versions import (
@@ -20,6 +24,7 @@ from coded_kmeans.api.records import (
     Commit,
     JobRecord,
     Seal,
+    compute_digest,
     encode_record,
     format_commit_name,
     format_generation_name,
@@ -52,6 +57,15 @@ logger = logging.getLogger(__name__)
 
 def create_version(name: str, record: object) -> RecordVersion:
     return RecordVersion(name, compute_copy_digest(name, encode_record(record)))
+
+
+def create_previous_version(fence: Generation) -> RecordVersion:
+    """Return the version of the generation that Q workers of each group held before `fence` was written."""
+    return create_version(format_generation_name(fence.number - 1), replace(fence, fence_id=fence.previous_fence_id))
+
+
+def compute_version_id(version: RecordVersion) -> str:
+    return compute_digest(version)[:16]
 
 
 def _list_copied_stagings(progress: JobProgress) -> list[Staging]:
@@ -131,13 +145,39 @@ class RecordTable:
             if kind == "generation":
                 yield int(suffix), version, replicas
 
-    def get_trusted_workers(self, generation: Generation) -> int:
+    def find_unverified_workers(self, generation: Generation) -> int:
         """Return a bitmap. A worker receives a generation's record only after its other copies have been verified."""
-        trusted, name = ~build_bitmap(generation.unverified_workers), format_generation_name(generation.number)
-        for number, version, replicas in self.iterate_generations() if generation.unverified_workers else ():
+        workers, name = build_bitmap(generation.unverified_workers), format_generation_name(generation.number)
+        for number, version, replicas in self.iterate_generations() if workers else ():
             if number > generation.number or version == create_version(name, generation):
-                trusted |= replicas
-        return trusted
+                workers &= ~replicas
+        return workers
+
+    def find_stale_workers(self) -> int:
+        """Return the bitmap of the unverified workers whose divergent records cannot have been confirmed or shown.
+
+        Only those are omitted from a comparison, so every report still counts (docs/metadata.md, "Evidence").
+        """
+        context, generation = self._context, self._context.view.generation
+        if not (workers := self.find_unverified_workers(generation)):
+            return 0
+        for version, difference in self.list_differences(CLUSTER_SCOPE).items():
+            if difference == "missing" and parse_object_name(version.name)[1] == "ballot":
+                workers &= ~self.get_replicas(version)
+        own_version = create_version(format_generation_name(generation.number), generation)
+        if context.contains_quorums(self.get_replicas(own_version)):
+            return workers
+        if generation.fence_count:
+            rivals = (replicas for number, _, replicas in self.iterate_generations() if number == generation.number)
+            return workers & ~functools.reduce(
+                operator.or_, rivals, self.get_replicas(create_previous_version(generation))
+            )
+        rejected_ids = set(generation.rejected_records)
+        for scope in self.find_divergent_scopes(workers):
+            for version, difference in self.list_differences(scope).items():
+                if difference in _DIVERGENCES and compute_version_id(version) not in rejected_ids:
+                    workers &= ~self.get_replicas(version)
+        return workers
 
     def _classify_cluster_record(self, kind: str, suffix: str) -> Difference:
         view = self._context.view
@@ -208,16 +248,13 @@ class RecordTable:
     def find_divergent_scopes(self, workers: int | None = None) -> dict[str, int]:
         """Return the replicas of conflicting or missing records by scope, among `workers` or the trusted ones."""
         context = self._context
-        workers = self.get_trusted_workers(context.view.generation) if workers is None else workers
+        workers = ~self.find_stale_workers() if workers is None else workers
         bitmaps = {scope: self._compare_scope(scope)[1] & workers for scope in context.registry.record_bitmaps}
         return {scope: bitmap for scope, bitmap in bitmaps.items() if bitmap}
 
     def list_divergent_records(self) -> dict[str, frozenset[RecordVersion]]:
         """Return all records of the trusted workers for each scope in which one of them is conflicting or missing."""
-        records, trusted = (
-            self._context.registry.record_bitmaps,
-            self.get_trusted_workers(self._context.view.generation),
-        )
+        records, trusted = self._context.registry.record_bitmaps, ~self.find_stale_workers()
         return {
             scope: frozenset(version for version, bitmap in records[scope].items() if bitmap & trusted)
             for scope in self.find_divergent_scopes(trusted)
@@ -227,7 +264,7 @@ class RecordTable:
         """Return whether the coordinator may change the workers' objects of `scope` according to its view."""
         view = self._context.view
         workers = self._compare_scope(scope)[1] | self._compare_scope(CLUSTER_SCOPE)[1]
-        return view.is_reconciled and not (workers and workers & self.get_trusted_workers(view.generation))
+        return view.is_reconciled and not (workers and workers & ~self.find_stale_workers())
 
     def list_unconfirmed_copies(self) -> dict[int, dict[str, str]]:
         """Return by worker the digests of the outvoted records, and of those that a reconciliation has omitted.
@@ -236,7 +273,7 @@ class RecordTable:
         no trusted worker knows. No reconciliation would recover that job, so trusting it would start endless ones.
         """
         context = self._context
-        untrusted = ~self.get_trusted_workers(context.view.generation)
+        untrusted = self.find_stale_workers()
         has_quorums = context.contains_quorums(context.find_reportable_workers())
         copies: dict[int, dict[str, str]] = {}
         for scope, bitmaps in context.registry.record_bitmaps.items():
@@ -245,7 +282,10 @@ class RecordTable:
                     difference == "missing" and scope != CLUSTER_SCOPE and scope not in context.view.stored_jobs
                 )
                 kind = parse_object_name(version.name)[1]
-                is_republished = scope in context.view.jobs or (
+                progress = context.view.jobs.get(scope)
+                if difference == "superseded" and progress and progress.job.state != "succeeded":
+                    continue  # It may be a confirmed record whose successor has no copies yet.
+                is_republished = progress is not None or (
                     kind in ("placement", "generation", "readmission") and difference != "superseded"
                 )
                 # A creation that no trusted worker knows may have been repeated under the same name.
@@ -262,6 +302,17 @@ class RecordTable:
                     elif has_quorums or is_republished or not is_omitted:
                         digests[version.name] = version.digest
         return copies
+
+    def list_outdated_jobs(self, workers: int) -> dict[RecordVersion, int]:
+        """Return each job record of the view, with those of `workers` whose latest record of that job is earlier."""
+        outdated: dict[RecordVersion, int] = {}
+        for job_id in self._context.view.jobs if workers else ():
+            for version in self.list_differences(job_id):
+                if (replicas := self.get_replicas(version) & workers) and parse_object_name(version.name)[1] == "job":
+                    for current, record in self.get_records(job_id).items():
+                        if isinstance(record, JobRecord) and (lacking := replicas & ~self.get_replicas(current)):
+                            outdated[current] = outdated.get(current, 0) | lacking
+        return outdated
 
     def _report_unknown_job(self, worker_index: int, job_id: str) -> None:
         if (worker_index, job_id) not in self._unknown_jobs:

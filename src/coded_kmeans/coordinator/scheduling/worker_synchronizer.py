@@ -112,7 +112,10 @@ class WorkerSynchronizer:
         if not self._publisher.may_release_objects():
             return
         deleted_job_ids = tuple(sorted(view.tombstones.keys() & registry.job_objects.keys()))
-        released = {name for job_id in deleted_job_ids for name in registry.job_objects[job_id]}
+        released: set[str] = set()
+        for job_id in deleted_job_ids:  # A recovery that drops the tombstone must find all records of the job.
+            is_durable = self._publisher.has_durable_deletion(job_id)
+            released.update(name for name in registry.job_objects[job_id] if is_durable or not is_record_name(name))
         for job_id, (discarded_names, superseded_names) in self._garbage.scan_jobs().items():
             released.update(discarded_names)
             if superseded_names and self._is_durable(view.jobs[job_id]):

@@ -178,7 +178,7 @@ class Generation(msgspec.Struct, frozen=True):
     fence_count: int = 0
     """The increases of `number` since the activation. Each has only added `unverified_workers`."""
     fence_id: str = ""
-    """Distinguishes a fence from one with the same `number` that a rollback has removed."""
+    """Distinguishes the generation from one with the same `number` that a rollback has removed."""
     previous_fence_id: str = ""
     """For a fence, the `fence_id` of generation `number` - 1."""
     spare_count: int | None = None
@@ -189,6 +189,8 @@ class Generation(msgspec.Struct, frozen=True):
     """Written by release 0.4.0, which gave these spares no position."""
     has_placement_fences: bool = False
     """Whether every later replacement has a fence. False if release 0.4.0 wrote the generation."""
+    rejected_records: tuple[str, ...] = ()
+    """For an activation, the `compute_version_id` of each reported record that its reconciliation has omitted."""
 
     @property
     def content_number(self) -> int:
