@@ -222,3 +222,17 @@ def test_damaged_estimates_are_refused_and_a_download_replaces_them(tmp_path, ch
         Result.load(tmp_path)
     create_verified_result(ROWS, [1], tmp_path)
     assert list(Result.load(tmp_path).private_center_estimates) == [1]
+
+
+def test_job_starts_from_the_two_public_files_of_a_download(tmp_path):
+    create_verified_result(ROWS, [1], tmp_path / "verified")
+    create_result({"rows": ROWS}, [1]).save(tmp_path / "plain")
+    (tmp_path / "shared").mkdir()
+    for name in ("centers.npy", "result.json"):
+        (tmp_path / "shared" / name).write_bytes(content := (tmp_path / "verified" / name).read_bytes())
+        assert content.replace(b'table": true', b'table": false') == (tmp_path / "plain" / name).read_bytes()
+    keys = 'initial_centers = "shared"\nlower_bounds = 0\nupper_bounds = 1023\niteration_count = 1\n'
+    (tmp_path / "job.toml").write_text(keys)
+    assert (
+        np.delete(load_job(tmp_path / "job.toml").initial_centers, 1, 0).tolist() == np.delete(CENTERS, 1, 0).tolist()
+    )

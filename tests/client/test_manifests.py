@@ -2,6 +2,7 @@
 
 import gzip
 import hashlib
+import itertools
 import json
 import shutil
 from pathlib import Path
@@ -478,3 +479,27 @@ def test_manifests_of_partitions_are_no_count_of_the_link_above_them(path, parti
     assert count_records("links/accounts/day=0") == 2
     write_manifest(Path("lake/data"), 2 * partition_count)
     assert count_records(path) == 2 * partition_count
+
+
+@pytest.mark.parametrize("files", [{"path": "part.csv"}, "part.csv", ["part.csv"]])
+def test_files_may_be_one_entry_or_bare_paths(files):
+    write_file("lake/_export.manifest.json", json.dumps({"record_count": 2, "files": files}))
+    path = write_file("lake/part.csv")
+    assert count_records("lake") == 2
+    path.rename("lake/other.csv")
+    with pytest.raises(InvalidInputError, match=r"part\.csv is missing"):
+        count_records("lake")
+
+
+@pytest.mark.parametrize(("name", "listed_name"), list(itertools.permutations(["Malm\u00f6", "Malmo\u0308"])))
+def test_path_may_be_listed_in_another_unicode_form(name, listed_name):
+    files = [{"path": f"{each}/part.csv", "record_count": 2} for each in (listed_name, "Lund")]
+    write_file("lake/_export.manifest.json", json.dumps({"record_count": 4, "files": files}))
+    paths = [write_file(f"lake/{each}/part.csv") for each in (name, "Lund")]
+    assert [count_records(each) for each in ("lake", *paths)] == [4, 2, 2]
+
+
+@pytest.mark.parametrize("names", [["Malmo\u0308", "net amount"], ["MALM\u00d6", "net\u00a0amount"]])
+def test_column_may_be_named_in_another_unicode_form(names):
+    for data in (write_file("a.csv", f"title\n{';'.join(names)}\n1;2\n"), pa.table([[1], [2]], names)):
+        assert next(open_sources(data, ["Malm\u00f6", "net amount"])[0].read_chunks(1)).tolist() == [[1, 2]]

@@ -1,19 +1,34 @@
 """A holder's side of a job with outcomes, without a cluster: the job file, its inputs, its saved result and changes."""
 
+import asyncio
+import csv
 import dataclasses
 import json
+import warnings
+from decimal import Decimal
+from unittest import mock
+from xml.etree import ElementTree
 
 import numpy as np
+import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from coded_kmeans import InvalidInputError, JobSpec, RefusedError, Result, load_job
+from coded_kmeans.api.holder_minimums import NO_MINIMUMS
 from coded_kmeans.api.outcome_consent import NO_CONSENT, OutcomeConsent
+from coded_kmeans.api.upload_requests import UploadSettings
 from coded_kmeans.client.report.changes import PreviousJob, check_comparable, compare_clusters
+from coded_kmeans.client.report.plot import draw_rates
+from coded_kmeans.client.report.summary import create_report
 from coded_kmeans.client.sources.scanned_rows import UploadScan
 from coded_kmeans.client.sources.source_files import open_job_sources
+from coded_kmeans.client.transfer.history import History
+from coded_kmeans.client.transfer.upload import Uploader
 from coded_kmeans.lloyd.release import choose_size_step_bits
 from experiments.statistics_reference import release_counts
 from tests.outcomes.support import create_job
@@ -83,6 +98,53 @@ def test_consent_covers_each_outcome_and_epsilon():
     ):
         with pytest.raises(RefusedError, match=message):
             consent.check_job("job", parameters)
+
+
+@pytest.mark.parametrize("feature_names", [["x", "Is_Fraud"], []])
+def test_outcome_column_is_no_feature(feature_names):
+    job = JobSpec.create(
+        cluster_count=2, feature_names=feature_names, lower_bounds=[0, 0], upper_bounds=1, iteration_count=1
+    )
+    session = mock.Mock(
+        coordinator_pool=mock.Mock(call=mock.AsyncMock(return_value=UploadSettings(job.parameters, 0, 0)))
+    )
+    uploader = Uploader(session, b"key", NO_MINIMUMS, OutcomeConsent(("is_fraud",)))
+    with pytest.raises(RefusedError, match="allows them only as outcomes"):
+        asyncio.run(uploader.scan_rows("0" * 16, pa.table({"x": [0.5], "IS_FRAUD": [1]}), None, False))
+
+
+@pytest.mark.parametrize("name", ["+30d", "-x", "=1+1", "@SUM(1)", "\uff1d1", "a;=1", 'a; "=1', "a,=1"])
+@pytest.mark.parametrize("delimiter", ",;")
+def test_no_cell_of_the_statistics_is_a_formula(tmp_path, name, delimiter):
+    result = create_result()
+    dataclasses.replace(result, parameters=replace(result.parameters, outcome_names=(name,))).save(tmp_path)
+    header = next(csv.reader((tmp_path / "cluster_statistics.csv").read_text().splitlines(), delimiter=delimiter))
+    assert not [cell for cell in header if cell.lstrip(' "').startswith(tuple("+-=@\uff1d"))]
+    assert delimiter == ";" or header[5].replace("'", "") == f"{name}_rate"
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [
+        *(pd.Series(each, dtype=object) for each in ([0, True, 0], [False, 1, 0], [0.0, Decimal(1), False])),
+        *(pd.Series(each, dtype="category") for each in ([0, 1, 0], [False, True, False], [0, True, 0])),
+        pl.Series([0, True, 0], dtype=pl.Object),
+        pl.Series([0, 1, 0], dtype=pl.Int128),
+        pa.array([0, 1, 0], pa.int8()).cast(pa.bool8()),
+    ],
+)
+def test_outcomes_may_have_any_type_of_0_and_1(tmp_path, flags):
+    create_frame = {pd.Series: pd.DataFrame, pl.Series: pl.DataFrame}.get(type(flags), pa.table)
+    frame = create_frame({"x0": [1, 2, 3], "x1": [4, 5, 6], "is_fraud": flags})
+    assert scan_rows(frame)[:, 2].tolist() == [0, 1, 0]
+    if isinstance(flags, pl.Series) and flags.dtype == pl.Int128:
+        frame.write_parquet(tmp_path / "rows.parquet")
+        assert scan_rows(tmp_path / "rows.parquet")[:, 2].tolist() == [0, 1, 0]
+
+
+def test_null_among_outcomes_of_mixed_types_is_refused():
+    with pytest.raises(InvalidInputError, match=r"row 1 .* is null or NaN"):
+        scan_rows(pd.DataFrame({"x0": [1, 2, 3], "x1": [4, 5, 6], "is_fraud": [0, np.nan, True]}))
 
 
 @pytest.mark.parametrize(
@@ -219,3 +281,12 @@ def test_changes_need_the_same_features_but_no_outcomes():
     for options in ({"feature_count": 3}, {"transforms": {"x0": {"scale": 2}}}):
         with pytest.raises(InvalidInputError, match="other features or transforms"):
             check_comparable(create_job(**options).parameters, previous)
+
+
+def test_plot_has_a_name_that_its_font_lacks_as_text():
+    result = create_result()
+    parameters = replace(result.parameters, outcome_names=("\u4e0d\u6b63",))
+    history = History("job", parameters, [result.quantized_centers], [], [1, 1, 1], result.released_statistics)
+    with warnings.catch_warnings(action="error"):
+        image = draw_rates(create_report(history))
+    assert "\u4e0d\u6b63_rate" in ElementTree.fromstring(image).itertext()

@@ -341,8 +341,7 @@ class AsyncClient:
         if refusal:
             raise RefusedError(refusal)
         status = await self.get_status(job_id)
-        self._uploader.check_job(job_id, status.parameters)
-        sources = await asyncio.to_thread(open_job_sources, data, status.parameters, status.column_digest)
+        sources = await self._uploader.open_sources(job_id, data, status.parameters, status.column_digest)
         return await asyncio.to_thread(check_sources, sources, status.parameters, allow_duplicate=allow_duplicate)
 
     @run_as_operation

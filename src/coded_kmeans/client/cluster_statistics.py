@@ -3,6 +3,7 @@
 import csv
 import io
 import math
+import re
 from typing import Annotated, Any
 
 import msgspec
@@ -16,6 +17,8 @@ from coded_kmeans.lloyd.parameters import JobParameters
 STATISTICS_NAME = "cluster_statistics.csv"
 INTERVAL_ERROR_PROBABILITY = 0.05
 """Of the noise of a size or of an outcome count exceeding its margin, for the two together."""
+FORMULA_START = re.compile(r'(?:^|(?<=;))(?=[\s"]*[-+=@\uff0b\uff0d\uff1d\uff20])')
+"""Where a spreadsheet may begin a formula: also with a full-width sign, and after the delimiter of other locales."""
 
 Columns = dict[str, NDArray[Any]]
 
@@ -86,6 +89,7 @@ def convert_to_lists(columns: Columns) -> dict[str, list[Any]]:
 
 
 def format_statistics(columns: Columns) -> bytes:
-    table = io.StringIO()
-    csv.writer(table, lineterminator="\n").writerows([columns, *zip(*convert_to_lists(columns).values(), strict=True)])
+    """An apostrophe keeps a name from being evaluated."""
+    table, header = io.StringIO(), [FORMULA_START.sub("'", name) for name in columns]
+    csv.writer(table, lineterminator="\n").writerows([header, *zip(*convert_to_lists(columns).values(), strict=True)])
     return table.getvalue().encode()

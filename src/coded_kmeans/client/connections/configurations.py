@@ -4,9 +4,16 @@ import contextlib
 import logging
 import resource
 
+import msgspec
+
 from coded_kmeans.api.config import ClusterConfig, Profile, load_config
 from coded_kmeans.api.configuration import ConfigurationError
-from coded_kmeans.api.signed_configuration import encode_configuration, select_later_configuration
+from coded_kmeans.api.signed_configuration import (
+    check_signature,
+    decode_configuration,
+    encode_configuration,
+    select_later_configuration,
+)
 from coded_kmeans.client.connections.state_files import read_state_files, write_state_file
 from coded_kmeans.errors import CodedKMeansError, PermissionDeniedError
 from coded_kmeans.net.proxy import select_proxy
@@ -23,10 +30,13 @@ class ProfileConfigurations:
     def __init__(self, profile: Profile) -> None:
         self.profile = profile
         self._path = profile.private_key.with_name(f"{profile.private_key.name}.configuration-v1")
+        self._accepted: ClusterConfig | None = None
 
     def load_latest(self) -> ClusterConfig:
         """Return the profile's cluster file, with the saved configuration if that is later."""
         cluster = load_config(self.profile.cluster, ClusterConfig)
+        if cluster.configuration_number:
+            check_signature(cluster, self.profile.ca_certificate, str(self.profile.cluster))
         for data in read_state_files(self._path):
             try:
                 cluster = select_later_configuration(cluster, data, self.profile.ca_certificate, str(self._path))
@@ -46,18 +56,40 @@ class ProfileConfigurations:
         """As `select_later_configuration`, but save the result, and refuse a lower T without the holder's consent."""
         if (later := select_later_configuration(cluster, signed, self.profile.ca_certificate, source)) is cluster:
             return cluster
-        if later.privacy_threshold < cluster.privacy_threshold:
-            self._check_consent(cluster, later)
-        try:
-            write_state_file(self._path, encode_configuration(later))
-        except CodedKMeansError as error:
-            logger.warning("configuration %d is not saved: %s", later.configuration_number, error)
+        self._check_consent(cluster, later)
+        self.accept_configuration(later)
         return later
 
+    def accept_configuration(self, cluster: ClusterConfig) -> None:
+        """Save `cluster`, which is signed or confirmed. Refuse a lower T than the saved one without consent.
+
+        Configuration 0 is saved too, so that no replacement of the cluster file can lower T.
+        """
+        if cluster is self._accepted:
+            return
+        if saved := self._read_saved_configuration(cluster.cluster_id):
+            self._check_consent(saved, cluster)
+        if saved is None or saved.configuration_number < cluster.configuration_number:
+            try:
+                write_state_file(self._path, encode_configuration(cluster) or msgspec.json.encode(cluster))
+            except CodedKMeansError as error:
+                logger.warning("configuration %d is not saved: %s", cluster.configuration_number, error)
+        self._accepted = cluster
+
+    def _read_saved_configuration(self, cluster_id: str) -> ClusterConfig | None:
+        configurations = []
+        for data in read_state_files(self._path):
+            with contextlib.suppress(ConfigurationError):
+                configurations.append(decode_configuration(data))
+        own_configurations = (each for each in configurations if each.cluster_id == cluster_id)
+        return max(own_configurations, key=lambda each: each.configuration_number, default=None)
+
     def _check_consent(self, cluster: ClusterConfig, later: ClusterConfig) -> None:
+        if later.privacy_threshold >= cluster.privacy_threshold:
+            return
         from coded_kmeans.client.connections.consent import has_own_consent, is_holder  # Importing x509 is slow.
 
-        if is_holder(self.profile) and not has_own_consent(self.profile, cluster, later.privacy_threshold):
+        if is_holder(self.profile) and not has_own_consent(self.profile, cluster, later):
             raise ConsentRequiredError(
                 f"configuration {later.configuration_number} lowers privacy_threshold from {cluster.privacy_threshold} "
                 f"to {later.privacy_threshold}, and this profile has not consented; to accept that, run "

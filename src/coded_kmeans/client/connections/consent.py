@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import time
 from collections.abc import Collection
 from pathlib import Path
 
@@ -12,7 +13,8 @@ from cryptography.exceptions import InvalidSignature
 from coded_kmeans.api.config import ClusterConfig, Profile
 from coded_kmeans.client.connections.state_files import read_state_files, write_state_file
 from coded_kmeans.errors import InvalidInputError
-from coded_kmeans.net.peer_certificates import compute_key_revocation_id
+from coded_kmeans.net.interface import Identity
+from coded_kmeans.net.peer_certificates import compute_identity_revocation_id, compute_key_revocation_id
 from coded_kmeans.net.signatures import create_signature, get_role, is_signature_valid, load_certificates, load_key
 
 SIGNATURE_CONTEXT = b"coded-kmeans consent\n"
@@ -63,10 +65,12 @@ def create_consent(profile: Profile, cluster: ClusterConfig, privacy_threshold: 
     return data
 
 
-def has_own_consent(profile: Profile, cluster: ClusterConfig, privacy_threshold: int) -> bool:
+def has_own_consent(profile: Profile, cluster: ClusterConfig, later: ClusterConfig) -> bool:
+    """Return whether the holder has accepted the T of `later`, under the shape of `cluster` or of `later` itself."""
     for data in read_state_files(_get_consent_path(profile)):
         with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
-            if msgspec.json.decode(data, type=Consent).allows(cluster, privacy_threshold):
+            consent = msgspec.json.decode(data, type=Consent)
+            if any(consent.allows(each, later.privacy_threshold) for each in (cluster, later)):
                 return True
     return False
 
@@ -85,4 +89,15 @@ def load_consent(path: Path, ca_certificate: Path, revocation_ids: Collection[st
         raise InvalidInputError(f"{path} is not signed by a holder")
     if compute_key_revocation_id(certificate.serial_number) in revocation_ids:
         raise InvalidInputError(f"{path} is signed with a revoked key")
-    return str(certificate.subject.get_attributes_for_oid(x509.OID_COMMON_NAME)[0].value), consent
+    holder = str(certificate.subject.get_attributes_for_oid(x509.OID_COMMON_NAME)[0].value)
+    if compute_identity_revocation_id(Identity("holder", holder)) in revocation_ids:
+        raise InvalidInputError(
+            f"{path} is signed by holder {holder}, which has been removed; omit the file, and delete that holder's jobs"
+        )
+    start, end = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+    if not start.timestamp() <= time.time() <= end.timestamp():
+        raise InvalidInputError(
+            f"{path} is signed under a certificate that is valid only from {start} to {end}; holder {holder} must "
+            "repeat `cluster consent` with a current one"
+        )
+    return holder, consent

@@ -61,9 +61,10 @@ class CoordinatorPool:
         self._update_count += 1
 
     async def _search_coordinators(self, call: "_CoordinatorCall[R]", scope: TaskScope) -> None:
-        await scope.wait_until(lambda: call.is_unreachable, UNREACHABLE_TIMEOUT_SECONDS)
-        if self._find_coordinators and not call.was_sent:
-            await self._find_coordinators()
+        if self._find_coordinators:
+            await scope.wait_until(lambda: call.is_unreachable, UNREACHABLE_TIMEOUT_SECONDS)
+            if not call.was_sent:
+                await self._find_coordinators()
 
     def _get_failover_seconds(self) -> float:
         """The copies of a change conflict with each other, so an early one delays the response."""
@@ -81,17 +82,22 @@ class CoordinatorPool:
         def is_outdated() -> bool:
             return update_count != self._update_count and not call.was_sent
 
+        def is_rejected() -> bool:
+            """The address of a coordinator that has moved may be rejected too, so the search precedes the error."""
+            return search.done() and call.rejection is not None
+
         def has_ended() -> bool:
-            return bool(call.responses) or is_outdated() or (fail_fast and call.is_unreachable)
+            return bool(call.responses) or is_outdated() or is_rejected() or (fail_fast and call.is_unreachable)
 
         async with TaskScope() as scope:
             call = _CoordinatorCall(request, response_type, tuple(self._coordinators), scope)
-            if self._find_coordinators:
-                scope.start_task(self._search_coordinators(call, scope))
+            search = scope.start_task(self._search_coordinators(call, scope))
             scope.start_task(call.start_attempts(self._get_failover_seconds()))
             timeout_seconds = self._timeout_seconds
             if fail_fast and timeout_seconds > UNREACHABLE_TIMEOUT_SECONDS:
-                await scope.wait_until(lambda: call.responses or is_outdated(), UNREACHABLE_TIMEOUT_SECONDS)
+                await scope.wait_until(
+                    lambda: call.responses or is_outdated() or is_rejected(), UNREACHABLE_TIMEOUT_SECONDS
+                )
                 timeout_seconds -= UNREACHABLE_TIMEOUT_SECONDS
             while await scope.wait_until(lambda: has_ended() or call.is_queued, timeout_seconds) and not has_ended():
                 call.is_queued, timeout_seconds = False, self._timeout_seconds
@@ -100,7 +106,7 @@ class CoordinatorPool:
         if not call.responses:
             for coordinator in self._coordinators:
                 coordinator.close()  # The next request must not queue behind a broken connection.
-            raise call.create_timeout_error(self._timeout_seconds)
+            raise call.rejection or call.create_timeout_error(self._timeout_seconds)
         coordinator, response = call.responses[0]
         self._coordinators.sort(key=lambda other: other is not coordinator)
         self._fastest_response_seconds = min(self._fastest_response_seconds, call.fastest_response_seconds)
@@ -143,6 +149,13 @@ class _CoordinatorCall(Generic[R]):
         return self._sent_count == 0 and len(self._errors) == len(self._coordinators)
 
     @property
+    def rejection(self) -> CodedKMeansError | None:
+        """The first error if every handshake was rejected, so that a retry cannot succeed."""
+        if self.is_unreachable and not any(isinstance(error, UnavailableError) for error in self._errors.values()):
+            return self._errors[self._coordinators[0]]
+        return None
+
+    @property
     def was_sent(self) -> bool:
         return self._sent_count > 0 or bool(self.responses)
 
@@ -152,9 +165,6 @@ class _CoordinatorCall(Generic[R]):
             await self._start_attempt(coordinator, failover_seconds)
             if self.responses:
                 return
-        await self._scope.wait_until(lambda: self.is_unreachable)
-        if not any(isinstance(error, UnavailableError) for error in self._errors.values()):
-            raise self._errors[self._coordinators[0]]  # Every handshake was rejected, so a retry cannot succeed.
 
     def create_timeout_error(self, timeout_seconds: float) -> UnavailableError:
         errors = (self._errors.get(each, f"no response from {each.description}") for each in self._coordinators)

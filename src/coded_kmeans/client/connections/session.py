@@ -42,7 +42,7 @@ class Session:
         if not timeout_seconds > 0:
             raise InvalidInputError(f"timeout_seconds must be positive, got {timeout_seconds}")
         cluster.validate()
-        self._revocations = Revocations(network.peer_certificates, revocation_file)
+        self._revocations = Revocations(network.peer_certificates, revocation_file, cluster.cluster_id)
         self._network, self._configurations, self.timeout_seconds = network, configurations, timeout_seconds
         self.peer_certificates = network.peer_certificates
         self._workers: list[Peer] = []
@@ -198,6 +198,8 @@ class Session:
                 f"the profile's cluster file does not match the cluster: {', '.join(differences)}; "
                 "confirm the values with the operator"
             )
+        if self._configurations:
+            self._configurations.accept_configuration(self.cluster)
 
     async def wait_for_quorum(
         self, scope: TaskScope, calls: Sequence[WorkerCall], required_count: int, get_progress: Callable[[], object]

@@ -4,6 +4,7 @@ import contextlib
 import io
 import os
 import sys
+import warnings
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -96,6 +97,11 @@ def draw_rates(report: "Report") -> bytes:
 
 
 def _encode_svg(figure: "Figure") -> bytes:
+    """Text stays text, so that the viewer's fonts render the characters which matplotlib's lack."""
+    from matplotlib import rc_context
+
     image = io.BytesIO()
-    figure.savefig(image, format="svg", metadata={"Date": None})
+    with rc_context({"svg.fonttype": "none"}), warnings.catch_warnings():
+        warnings.filterwarnings("ignore", "Glyph .* missing from|Matplotlib currently does not support")
+        figure.savefig(image, format="svg", metadata={"Date": None})
     return image.getvalue()

@@ -4,6 +4,7 @@ import os
 from collections.abc import Callable
 from contextlib import suppress
 from datetime import date, time, timedelta
+from numbers import Number
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -105,7 +106,17 @@ def _convert_pandas_column(column: Any) -> pa.Array:
         values = _convert_sparse_column(column) if hasattr(column, "sparse") else column
         return _convert_objects(values, from_pandas=True) if values.dtype == object else pa.array(values)
     except _CONVERSION_ERRORS:
-        return pa.array(column.astype("string"))
+        values = [None if is_null else value for value, is_null in zip(column, column.isna(), strict=True)]
+        return _convert_flags(values) if _are_flags(values) else pa.array(column.astype("string"))
+
+
+def _are_flags(values: list[Any]) -> bool:
+    """pyarrow infers no type for a mixture such as True and 0, which `fillna(0)` leaves."""
+    return all(each is None or (isinstance(each, Number | np.bool_) and each in (0, 1)) for each in values)
+
+
+def _convert_flags(values: list[Any]) -> pa.Array:
+    return pa.array([None if each is None else int(bool(each)) for each in values], pa.int8())
 
 
 def _convert_polars_column(column: Any) -> pa.Array:
@@ -117,4 +128,6 @@ def _convert_polars_column(column: Any) -> pa.Array:
     try:
         return _convert_objects(values, from_pandas=False)
     except _CONVERSION_ERRORS:
+        if _are_flags(values):
+            return _convert_flags(values)
         return pa.array([None if value is None else str(value) for value in values])

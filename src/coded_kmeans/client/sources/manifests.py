@@ -78,6 +78,9 @@ def read_manifest(path: Path) -> ExportManifest:
         value = json.loads(content, object_pairs_hook=_create_object)
         value = value[0] if isinstance(value, list) and len(value) == 1 else value
         fields = value if isinstance(value, dict | list) else {"record_count": value}
+        if isinstance(fields, dict) and (entries := fields.get("files")) is not None:
+            entries = entries if isinstance(entries, list) else [entries]  # PowerShell unwraps a list of one.
+            fields["files"] = [{"path": each} if isinstance(each, str) else each for each in entries]
         return msgspec.convert(fields, ExportManifest, strict=False)
     except (ValueError, RecursionError, msgspec.ValidationError) as error:
         raise IncompleteExportError(

@@ -2,13 +2,14 @@
 
 import hashlib
 import os
+import unicodedata
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from functools import cache
 from itertools import chain, filterfalse
 from pathlib import Path, PurePosixPath
 from stat import S_ISDIR
-from typing import Any
+from typing import Any, Literal
 
 from numpy.typing import NDArray
 
@@ -241,22 +242,27 @@ class ExportCheck:
         if is_directory and manifest.sha256:
             raise IncompleteExportError(f"{manifest_path}: for a directory, each `sha256` belongs in `files`")
         entries = {entry.relative_path: entry for entry in manifest.files or ()}
+        composed_entries = {_normalize_path(path, "NFC"): entry for path, entry in entries.items()}
+        found_paths = set()
         for file, location in locations.items():
             expectations = self._expectations[file]
             expectations.manifests[manifest_path] = manifest
             if is_directory:
-                entry = entries.get(PurePosixPath(location.relative_to(export_path)))
+                names = [PurePosixPath(location.relative_to(export_path))]
             else:
-                names = location.name, os.path.basename(os.path.realpath(location))
-                entry = next(filter(None, (entries.get(PurePosixPath(name)) for name in names)), None)
+                names = [PurePosixPath(location.name), PurePosixPath(os.path.basename(os.path.realpath(location)))]
+            matches = (entries.get(name) or composed_entries.get(_normalize_path(name, "NFC")) for name in names)
+            if entry := next(filter(None, matches), None):
+                found_paths.add(entry.relative_path)
             if manifest.files is not None:
                 expectations.entries.append((manifest_path, entry))
             if manifest.sha256:
                 expectations.entries.append((manifest_path, FileEntry(location.name, sha256=manifest.sha256)))
         if may_be_subset and has_own_count:
             return
-        for relative_path in entries if is_directory else ():
-            if not read_file_mode(export_path / relative_path):
+        for relative_path in filterfalse(found_paths.__contains__, entries if is_directory else ()):
+            spellings = {_normalize_path(relative_path, "NFC"), _normalize_path(relative_path, "NFD")} - found_paths
+            if not any(read_file_mode(export_path / each) for each in (relative_path, *spellings)):
                 raise IncompleteExportError(f"{export_path / relative_path} is missing, but {manifest_path} lists it")
         if manifest.record_count and not read_file_mode(export_path):
             raise IncompleteExportError(
@@ -267,6 +273,11 @@ class ExportCheck:
             files = list(locations)
             name, advice = (_format_paths(files), _SUBSET_ADVICE) if may_be_subset else (str(export_path), "")
             self._add_total(_Total(str(manifest_path), manifest.record_count, name, len(files), advice), files)
+
+
+def _normalize_path(path: PurePosixPath, form: Literal["NFC", "NFD"]) -> PurePosixPath:
+    """A listing on macOS, or a transfer, can change the Unicode form of a name."""
+    return PurePosixPath(unicodedata.normalize(form, str(path)))
 
 
 def _locate_through_links(files: Sequence[Path]) -> dict[Path, dict[Path, Path]]:

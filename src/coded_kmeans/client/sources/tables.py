@@ -13,6 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from coded_kmeans.api.column_names import fold_column_name
 from coded_kmeans.client.sources.chunking import rechunk_rows
 from coded_kmeans.client.sources.frames import FRAME_NAME, convert_frame
 from coded_kmeans.client.sources.row_source import BuiltInSource, DamagedFileError
@@ -77,18 +78,19 @@ class TableSource(BuiltInSource):
         """`id_names` has the table's spelling of the id column, if there is one."""
 
     def _match_names(self, names: Sequence[str], advice: str = "") -> list[str]:
-        """Return the table's spelling of `names`. Case is ignored for a name that has no exact match."""
+        """Return the table's spelling of `names`. `fold_column_name` applies to one that has no exact match."""
         spellings: defaultdict[str, list[str]] = defaultdict(list)
         for name in self._available_names:
-            spellings[name.casefold()].append(name)
-        if missing := [name for name in names if name.casefold() not in spellings]:
+            spellings[fold_column_name(name)].append(name)
+        if missing := [name for name in names if fold_column_name(name) not in spellings]:
             # A CSV header has the replacement character in place of each invalid byte.
             if not all(map(str.isascii, missing)) and any("\N{REPLACEMENT CHARACTER}" in each for each in spellings):
                 advice += "; its column names are not UTF-8, so save the file as UTF-8 CSV"
             raise InvalidInputError(f"{self.name}: columns {missing} are missing{advice}")
         matches = []
         for name in names:
-            candidates = [each for each in spellings[name.casefold()] if each == name] or spellings[name.casefold()]
+            candidates = spellings[fold_column_name(name)]
+            candidates = [each for each in candidates if each == name] or candidates
             if len(candidates) > 1:
                 raise InvalidInputError(f"{self.name}: column name {name!r} is ambiguous: it matches {candidates}")
             matches += candidates
@@ -104,8 +106,11 @@ class TableSource(BuiltInSource):
                     f"{self.name}: row {row_index}, column {column_index} (0-based indexes, name {name!r}) is null, "
                     "and the job's transforms have no null_value for that feature"
                 )
-            block[:, column_index] = _convert_values(column)
+            block[:, column_index] = self._convert_column(name, column)
         return block
+
+    def _convert_column(self, name: str, values: pa.Array) -> NDArray[Any]:
+        return _convert_values(values)
 
 
 class TypedTableSource(TableSource):
@@ -142,7 +147,9 @@ class TypedTableSource(TableSource):
         index_names = (schema.pandas_metadata or {}).get("index_columns", [])
         self._schema, self._available_names, self.row_count = schema, schema.names, row_count
         vector_names = [field.name for field in schema if _is_list(field.type) and _is_numeric(field.type.value_type)]
-        has_named_feature = not set(map(str.casefold, feature_names)).isdisjoint(map(str.casefold, schema.names))
+        has_named_feature = not set(map(fold_column_name, feature_names)).isdisjoint(
+            map(fold_column_name, schema.names)
+        )
         self.has_vector_column = len(vector_names) == 1 and not has_named_feature
         names = feature_names or [name for name in schema.names if name not in index_names]
         self.column_names = self._match_names(vector_names if self.has_vector_column else names)
@@ -151,11 +158,14 @@ class TypedTableSource(TableSource):
             raise error_type(f"{self.name}: the table is empty: {row_count} rows and {len(self.column_names)} columns")
         for column_index, field in enumerate(map(schema.field, self.column_names)):
             has_only_nulls = pa.types.is_null(field.type) and column_index in self._nullable_indexes
-            if not (self.has_vector_column or has_only_nulls or _is_numeric(field.type)):
+            if not (self.has_vector_column or has_only_nulls or self._is_numeric_field(field)):
                 raise InvalidInputError(
                     f"{self.name}: column {column_index} (0-based index, name {field.name!r}) has the non-numeric "
                     f"type {field.type}" + ("" if feature_names else "; the job's feature_names can exclude it")
                 )
+
+    def _is_numeric_field(self, field: pa.Field) -> bool:
+        return _is_numeric(field.type)
 
     def _convert_vectors(self, column: pa.Array, first_row_index: int, length: int | None) -> NDArray[np.float64]:
         """`length` is that of the preceding rows' lists. A null element becomes NaN."""
@@ -174,10 +184,16 @@ def _is_list(data_type: pa.DataType) -> bool:
 
 
 def _is_numeric(data_type: pa.DataType) -> bool:
-    return any(predicate(data_type) for predicate in NUMERIC_TYPE_PREDICATES)
+    if pa.types.is_dictionary(data_type):
+        return _is_numeric(data_type.value_type)
+    return data_type == pa.bool8() or any(predicate(data_type) for predicate in NUMERIC_TYPE_PREDICATES)
 
 
 def _convert_values(values: pa.Array) -> NDArray[Any]:
+    if pa.types.is_dictionary(values.type):
+        values = values.dictionary_decode()
+    if values.type == pa.bool8():
+        values = values.storage.cast(pa.bool_())
     if pa.types.is_decimal(values.type):  # Parsing rounds correctly, unlike the direct cast.
         values = values.cast(pa.string()).cast(pa.float64())
     elif values.null_count:  # Otherwise, nullable booleans become Python objects.
@@ -242,9 +258,17 @@ class ParquetSource(TypedTableSource):
             _check_row_count(file, sum(group.num_rows for group in _list_row_groups(file)), "row groups")
             if not file.metadata.num_rows:
                 _check_is_single_file(self.name, 0)
-            self._select_columns(file.schema_arrow, file.metadata.num_rows, feature_names)
             if stored_schema := (file.metadata.metadata or {}).get(UNUSED_SCHEMA_KEY):
-                self._is_signed_by_wide_column = find_wide_integers(stored_schema, self._schema)
+                self._is_signed_by_wide_column = find_wide_integers(stored_schema, file.schema_arrow)
+            self._select_columns(file.schema_arrow, file.metadata.num_rows, feature_names)
+
+    def _is_numeric_field(self, field: pa.Field) -> bool:
+        return field.name in self._is_signed_by_wide_column or super()._is_numeric_field(field)
+
+    def _convert_column(self, name: str, values: pa.Array) -> NDArray[Any]:
+        if name in self._is_signed_by_wide_column:
+            values = format_wide_integers(values, self._is_signed_by_wide_column[name]).cast(pa.float64())
+        return super()._convert_column(name, values)
 
     def has_wide_integers(self, id_column: str) -> bool:
         return self._match_names([id_column])[0] in self._is_signed_by_wide_column

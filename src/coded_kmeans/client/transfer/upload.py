@@ -32,6 +32,7 @@ from coded_kmeans.api.upload_requests import (
 from coded_kmeans.client.callbacks import run_callback
 from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
+from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import ScannedRows, compute_fingerprint, compute_mac
 from coded_kmeans.client.sources.source_files import (
     UploadData,
@@ -80,11 +81,20 @@ class Uploader:
         self.minimums.check_job(job_id, parameters)
         self.outcome_consent.check_job(job_id, parameters)
 
+    async def open_sources(
+        self, job_id: str, data: UploadData, parameters: JobParameters, column_digest: str | None = None
+    ) -> list[RowSource]:
+        """Return the sources of an upload, after `check_job`. Without `feature_names`, tables name the features."""
+        self.check_job(job_id, parameters)
+        sources = await asyncio.to_thread(open_job_sources, data, parameters, column_digest)
+        for source in () if parameters.feature_names else sources:
+            self.outcome_consent.check_features(job_id, getattr(source, "column_names", ()))
+        return sources
+
     async def scan_rows(self, job_id: str, data: UploadData, name: str | None, allow_duplicate: bool) -> ScannedUpload:
         has_explicit_name, name = name is not None, select_upload_name(data, name)
         settings = await self.session.coordinator_pool.call(GetUploadSettings(job_id), UploadSettings)
-        self.check_job(job_id, settings.parameters)
-        sources = await asyncio.to_thread(open_job_sources, data, settings.parameters)
+        sources = await self.open_sources(job_id, data, settings.parameters)
         rows = await ScannedRows.scan_sources(sources, settings.parameters, allow_duplicate=allow_duplicate)
         if name is None:
             name = self._compute_array_name(job_id, rows)

@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence, Set
 from contextlib import suppress
 from typing import NamedTuple
 
+from coded_kmeans.api.column_names import fold_column_name
 from coded_kmeans.client.sources.csv.context import CsvContext
 from coded_kmeans.client.sources.csv.records import ZERO_RANGE_CAUSE, ZERO_SECTOR, RecordError
 from coded_kmeans.client.sources.csv.values import WORD_VALUES
@@ -47,7 +48,7 @@ def parse_header(source_name: str, head: bytes, feature_names: Sequence[str], co
         raise InvalidInputError(f"{source_name}: the file is binary, compressed or UTF-16; save it as UTF-8 CSV")
     if len(head) == HEAD_BYTES:
         lines.pop()  # It may be truncated.
-    folded_names = set(map(str.casefold, feature_names))
+    folded_names = set(map(fold_column_name, feature_names))
 
     def find_headers(delimiters: str, required_names: set[str]) -> list[Header]:
         headers = list(filter(None, (_find_header(lines, offset, each, required_names) for each in delimiters)))
@@ -108,7 +109,7 @@ def _find_header(lines: list[bytes], offset: int, delimiter: str, required_names
     """Skip title lines until a line has `required_names`. A line of dashes, as SQL clients print, is part of it."""
     records = (record for record in _parse_lines(lines, delimiter) if any(map(str.strip, record[0])))
     for fields, line_count in itertools.islice(records, MAXIMUM_TITLE_LINE_COUNT + 1):
-        if required_names <= {field.strip().casefold() for field in fields}:
+        if required_names <= {fold_column_name(field.strip()) for field in fields}:
             *titles, names = (list(map(str.strip, row)) for row, _ in _parse_lines(lines[:line_count], delimiter))
             is_underlined = line_count < len(lines) and bool(re.fullmatch(rb"(?=.*--)[-+,;|\s]+", lines[line_count]))
             return Header(delimiter, names, offset + sum(map(len, lines[: line_count + is_underlined])), titles)
