@@ -28,7 +28,7 @@ from coded_kmeans.mpc.slices.messages import REPLY, RunSelection
 from coded_kmeans.planning import programs
 from tests.corruption import scenarios
 from tests.corruption.attempts import fix_planning
-from tests.corruption.campaign import MESSAGE_ROLE, run_campaign
+from tests.corruption.campaign import MESSAGE_ROLE, inject_error, run_campaign
 from tests.corruption.planted_bugs import plant_bug
 from tests.corruption.scenarios import get_scenario
 from tests.corruption.test_stored_inputs import run_with_wrong_share
@@ -86,6 +86,25 @@ def test_wrong_message_in_any_stage_gives_no_wrong_output(kind):
     check_wrong_messages(get_scenario(GROUP, kind, 1))
 
 
+@pytest.mark.slow
+def test_wrong_message_in_a_validation_gives_no_wrong_verdict_with_any_of_60_seeds():
+    for seed in range(60):
+        check_wrong_messages(get_scenario(GROUP, "validate", 1), seed)
+
+
+@pytest.mark.parametrize("down_count", [0, 1])
+def test_no_wrong_dealt_message_of_the_first_dealer_falsifies_the_verdict_of_a_validation(down_count):
+    """That dealer owns the free coordinates of the conversions."""
+    scenario = get_scenario(GROUP, "validate", down_count)
+    dealer, positions = scenario.running_positions[0], scenario.running_positions
+    records = [
+        inject_error(scenario, ("deal", MESSAGE_ROLE), (dealer, index, 1), index, retries=False)
+        for index, each in enumerate(scenario.reference.messages)
+        if (each.stage, each.sender) == ("deal", dealer) and each.payload and each.receiver in positions
+    ]
+    assert records and not [each.description for each in records if each.outcome in ("wrong", "stalled")]
+
+
 def test_errors_are_detected_in_a_batch_that_is_too_large_for_a_fresh_sharing(monkeypatch):
     monkeypatch.setattr(recomputation, "MAXIMUM_COPY_MESSAGE_BYTES", 0)
     monkeypatch.setattr(scenarios, "_get_scenario", scenarios._get_scenario.__wrapped__)
@@ -93,12 +112,12 @@ def test_errors_are_detected_in_a_batch_that_is_too_large_for_a_fresh_sharing(mo
     assert_detected(scenario, run_with_wrong_share(scenario, scenario.task.segments[0], get_faulty_position(scenario)))
 
 
-def check_wrong_messages(scenario):
+def check_wrong_messages(scenario, seed=0):
     targets = defaultdict(list)
     for index, message in enumerate(scenario.reference.messages):
         if message.payload and message.receiver in scenario.running_positions:
             targets[message.stage, MESSAGE_ROLE].append((message.sender, index, 1))
-    records = run_campaign(scenario, targets, len(targets))
+    records = run_campaign(scenario, targets, len(targets), seed)
     assert not [record.description for record in records if record.outcome in ("wrong", "stalled")]
     assert sum(record.outcome != "harmless" for record in records) > len(records) / 3
 

@@ -7,15 +7,18 @@ import numpy as np
 import pytest
 
 from coded_kmeans.api.tasks import RepairTask, TransferPart, TransferTask
+from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd import validation
+from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.primitives import opening
 from coded_kmeans.mpc.primitives.opening import require_zero, sample_check_masks, verify_shares
 from coded_kmeans.mpc.primitives.sources import sample_challenge
 from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
 from coded_kmeans.mpc.runtime.program import Sharing
+from coded_kmeans.mpc.runtime.session import ProtocolError
 from coded_kmeans.planning import programs
 from tests.privacy.slice_support import Script, list_runs, patch_agreement
 from tests.support import scenarios
@@ -169,6 +172,31 @@ def test_degree_check_that_verifies_its_mask_first_leaks_only_with_masks_of_a_lo
     assert measure_check_leak(PRIME_FIELD, check_degrees, GROUP, (6, 7)) == 0
     use_masks_of_lower_degree(monkeypatch)
     assert measure_check_leak(PRIME_FIELD, check_degrees, GROUP, (6, 7)) > 0
+
+
+@pytest.mark.parametrize(
+    ("group", "coalition"), [(GroupParameters(4, 1, 1), (1,)), (GroupParameters(5, 2, 0), (1, 3))], ids=str
+)
+def test_checked_conversion_of_stored_values_leaks_only_if_they_exceed_their_degree(group, coalition):
+    """With E = 0, the free coordinates have the degree of the values. A colluder owns a pivot."""
+
+    def convert_with_checks(values):
+        values.program.verifies_products = True
+        return convert_to_binary(values, bit_count=1, code=code)
+
+    def run_scenario(degree, recorder, variant):
+        element_count = code.instance_count * len(code.pivots) * LANE_COUNT
+        shares = scenarios.create_inputs(PRIME_FIELD, group, coalition, degree, element_count, variant)
+        values, network = Input(shares.reshape(group.size, -1, LANE_COUNT), group.degree), Network(group)
+        network.should_suspend = lambda message: message.conversion_count > 0
+        with pytest.raises(ProtocolError) if degree > group.degree else contextlib.nullcontext():
+            recorder.run_attempt(network, bind_function(convert_with_checks, values))
+
+    code = get_conversion_code(group, is_prime=True)
+    rank_test = RankTest(partial(run_scenario, group.degree), coalition)
+    assert rank_test.measure_field_leak(PRIME_FIELD) == 0
+    assert rank_test.measure_target_field_leak(BINARY_FIELD) == 0
+    assert RankTest(partial(run_scenario, group.degree + 1), coalition).measure_field_leak(PRIME_FIELD) > 0
 
 
 def create_validation_scenario(group, coalition):

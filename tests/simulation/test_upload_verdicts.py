@@ -14,6 +14,8 @@ from coded_kmeans.api.tasks import RepairTask
 from coded_kmeans.client.transfer import upload as upload_module
 from coded_kmeans.coordinator.state.catalog import format_data_prefix
 from coded_kmeans.coordinator.state.uploads.staging import Staging
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.mpc.conversion.owners import CoordinateDealer
 from coded_kmeans.worker.attempt import WorkerAttempt
 from tests.simulation import defects
 from tests.simulation.bit_flips import create_flipping_methods, get_stage
@@ -69,6 +71,22 @@ def test_needed_worker_that_fails_only_the_degree_check_does_not_get_an_upload_r
             cluster.call("admin", "seal_job", job_id)
             cluster.advance_time(60)
         cluster.assert_result(job_id, "ab")
+
+
+def test_worker_that_keeps_dealing_a_wrong_free_coordinate_does_not_get_an_upload_refused():
+    def deal_wrong_seed(dealer, part, deal_round, deal=CoordinateDealer._generate_free_coordinate):
+        source, target = deal(dealer, part, deal_round)
+        if part.field is PRIME_FIELD and deal_round.session.position == 1:
+            source.messages[1] = source.messages[1] ^ 1
+        return [source, target]
+
+    with start_recovery_cluster(group_size=4) as cluster:
+        job_id = cluster.create_job(holders="b")
+        cluster.workers[0].kill()
+        with mock.patch.object(CoordinateDealer, "_generate_free_coordinate", deal_wrong_seed):
+            complete_upload(cluster, job_id)
+            cluster.advance_time(30)
+        cluster.finish_job(job_id, "ab")
 
 
 @pytest.mark.parametrize("group_size", [4, 6])

@@ -9,6 +9,7 @@ The tiles of one instance have the same owners, and each has its own free coordi
 
 import itertools
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -40,6 +41,8 @@ class _CoordinateExchange(PivotExchange):
         program, group = values.program, values.program.group
         if values.degree > direction.source_degree:
             raise ValueError(f"coordinates of degree {direction.source_degree} cannot mask degree {values.degree}")
+        if program.verifies_products:  # With E = 0, no syndrome shows a wrong share of the product degree.
+            direction = replace(direction, source_degree=max(values.degree, group.degree))
         self._copy_count, self._tiles_per_copy = tiles.copy_count, tiles.tile_count // tiles.copy_count
         tiles_per_instance = -(-self._tiles_per_copy // code.instance_count)
         super().__init__(
