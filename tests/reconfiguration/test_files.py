@@ -1,5 +1,6 @@
 """The administrator's directory after a change, also if the command is killed at any write."""
 
+import contextlib
 import itertools
 import shutil
 from pathlib import Path
@@ -11,12 +12,18 @@ from coded_kmeans import InvalidInputError, RefusedError
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, WorkerConfig, load_config
 from coded_kmeans.cluster.configuration_check import check_stored_configurations
 from coded_kmeans.cluster.directory import initialize_bundles
-from coded_kmeans.cluster.enrollment import list_credentials
+from coded_kmeans.cluster.directory_writer import update_config
+from coded_kmeans.cluster.enrollment import create_requests, install_certificates, list_credentials, sign_requests
 from coded_kmeans.cluster.etcd import MemberConfig
 from coded_kmeans.cluster.preflight import _check_credential
 from coded_kmeans.cluster.reconfiguration.files import ClusterFiles
 from coded_kmeans.cluster.reconfiguration.roster import match_inventory
+from coded_kmeans.coordinator.main import run_coordinator
 from coded_kmeans.service.configuration_file import mark_retired
+from coded_kmeans.service.saved_settings import SETTINGS_SUFFIX, check_saved_settings
+from coded_kmeans.storage.objects import ObjectStore
+from coded_kmeans.worker.host_resources import count_usable_cores
+from coded_kmeans.worker.main import _apply_host_resources, run_worker
 from tests.cli.support import CommandRunner
 from tests.reconfiguration.support import create_host, parse_inventory
 
@@ -165,3 +172,64 @@ def test_only_the_change_itself_needs_the_key_of_the_etcd_authority(tmp_path):
     files.check_change(cluster, roster := match_inventory(cluster, parse_inventory(LATER_HOSTS)))
     with pytest.raises(InvalidInputError, match=r"etcd-ca\.key"):
         files.check_etcd_authority(cluster, roster)
+
+
+@pytest.mark.parametrize("is_signed_elsewhere", [False, True])
+def test_copy_of_a_bundle_keeps_the_replaced_key_of_its_host(tmp_path, is_signed_elsewhere):
+    source = create_directory(tmp_path / "cluster") / "hosts" / f"{NETWORK}.0"
+    bundle = shutil.copytree(source, tmp_path / "host")
+    target = shutil.copytree(source, tmp_path / "offline") if is_signed_elsewhere else source
+    (tmp_path / "requests").write_bytes(create_requests(bundle, is_new_key=True))
+    (tmp_path / "issued").write_bytes(sign_requests(target, tmp_path / "requests", tmp_path / "cluster", 1))
+    replaced_paths = install_certificates(bundle, tmp_path / "issued")
+    keys = {path: path.read_bytes() for path in bundle.glob("*/*/*.key")}
+    if is_signed_elsewhere:
+        revocation_ids = [path.name.rpartition("-")[2] for path in replaced_paths]
+        ClusterFiles(tmp_path / "cluster", tmp_path, None).discard_revoked_keys(revocation_ids)
+    shutil.copytree(source, bundle, dirs_exist_ok=True)
+    assert len(keys) == 4 and {path: path.read_bytes() for path in keys} == keys
+    for credential in list_credentials(bundle):
+        _check_credential(credential)
+    assert len(list(tmp_path.glob("cluster/hosts/*/workers/*/identity.key"))) == 3
+
+
+def test_retired_worker_has_no_part_of_its_host(tmp_path):
+    apply_inventory(create_directory(tmp_path), [*HOSTS[:3], HOSTS[3] | {"workers": 2}])
+    apply_inventory(tmp_path, HOSTS, retired_workers=(4,))
+    bundle = tmp_path / "hosts" / f"{NETWORK}.3"
+    cluster = load_config(bundle / "cluster.toml", ClusterConfig)
+    assert _apply_host_resources(bundle / "workers/3/config.toml", cluster)[1] == count_usable_cores()
+    assert [each.identity.name for each in list_credentials(bundle)] == ["3"]
+
+
+@pytest.mark.parametrize("process", ["workers/3", "coordinators/0"])
+def test_start_is_refused_if_a_copy_of_the_bundle_has_undone_an_edit(tmp_path, process):
+    [source] = create_directory(tmp_path / "cluster").glob(f"hosts/*/{process}/config.toml")
+    if process == "coordinators/0":
+        update_config(source, retention_seconds=60)
+    path = shutil.copytree(source.parents[2], tmp_path / "host") / process / "config.toml"
+    (tmp_path / "volume/job").mkdir(parents=True)
+    (tmp_path / "volume/job/labels").touch()
+    is_worker, cluster = process == "workers/3", load_config(source.parents[2] / "cluster.toml", ClusterConfig)
+    update_config(path, **{"data_directory": str(tmp_path / "volume")} if is_worker else {"retention_seconds": 61})
+    check_saved_settings(path, load_config(path, WorkerConfig if is_worker else CoordinatorConfig), cluster)
+    shutil.copytree(source.parents[2], tmp_path / "host", dirs_exist_ok=True)
+    with (
+        mock.patch(f"coded_kmeans.{'worker' if is_worker else 'coordinator'}.main.run_service") as run_service,
+        mock.patch("coded_kmeans.worker.main.retain_heap"),
+        mock.patch("coded_kmeans.worker.main.set_core_count"),
+    ):
+        with pytest.raises(InvalidInputError, match="still has shares" if is_worker else "retention_seconds is 60"):
+            (run_worker if is_worker else run_coordinator)(path)
+        path.with_suffix(SETTINGS_SUFFIX).unlink()
+        (run_worker if is_worker else run_coordinator)(path)
+    run_service.assert_called_once()
+
+
+def test_erased_data_directory_accepts_no_late_write(tmp_path):
+    with contextlib.closing(ObjectStore(tmp_path, "worker 0")) as objects:
+        objects.write("job/labels", b"share")
+        objects.erase_objects()
+        with pytest.raises(OSError, match="erased"):
+            objects.write("job/centers", b"share")
+        assert objects.list_names() == []

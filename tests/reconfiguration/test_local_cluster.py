@@ -1,12 +1,15 @@
 """`cluster reconfigure` on a running local cluster."""
 
+import contextlib
 import shutil
 
 import numpy as np
 import psutil
+import pytest
 
-from coded_kmeans import Client
+from coded_kmeans import Client, RefusedError
 from coded_kmeans.cluster.directory import initialize_cluster
+from coded_kmeans.cluster.directory_writer import update_config
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.cluster.readiness import wait_until_ready
 from coded_kmeans.service.configuration_file import RETIRED_FILE_NAME
@@ -143,3 +146,31 @@ def test_worker_that_learns_of_its_retirement_at_its_start_does_not_fail_the_sta
         (marker_path := cluster.directory / "workers/4" / RETIRED_FILE_NAME).unlink()  # As in an earlier backup.
         cluster.start()
         assert marker_path.exists()
+
+
+def try_replacement(admin, worker_index):
+    with contextlib.suppress(RefusedError):  # The previous spare's repair is unfinished.
+        return admin.replace_worker(worker_index)
+
+
+@pytest.mark.slow
+def test_retired_workers_delete_their_shares_also_after_a_return(tmp_path):
+    """Replaced workers keep the shares of their positions until they retire. No coordinator releases those."""
+    options = {"worker_count": 6, "group_size": 4, "privacy_threshold": 1, "fault_threshold": 1}
+    with RunningCluster(tmp_path, **options) as cluster:
+        job_id = cluster.finish_job(cluster.create_job())
+        directories = [cluster.directory / f"workers/{index}" for index in (0, 1)]
+        wait_until(lambda: all(list(each.glob(f"data/{job_id}/labels-*")) for each in directories))
+        for index in (0, 1):
+            wait_until(lambda index=index: try_replacement(cluster.admin, index))
+        psutil.Process(cluster.launcher.get_processes()["workers"][1].pid).kill()
+        shutil.copy(cluster.directory / "cluster.toml", old_path := cluster.directory / "old-cluster.toml")
+        update_config(directories[1] / "config.toml", cluster=str(old_path))  # As on another host.
+        with cluster.runner.start_command("cluster", "reconfigure", cluster.directory, "--workers", 4) as process:
+            [warning] = [line for line in process.communicate()[1].splitlines() if "has not confirmed" in line]
+        assert process.returncode == 0 and warning.startswith("warning: retired worker 1 at")
+        assert not list(directories[0].glob("data/*/*")) and list(directories[1].glob("data/*/*"))
+        cluster.launcher.start(detach=False)
+        wait_until(lambda: [each.index for each in cluster.launcher.get_processes()["workers"]] == [2, 3, 4, 5])
+        assert not list(directories[1].glob("data/*/*"))
+        cluster.assert_result(job_id)

@@ -38,8 +38,11 @@ def create_status(cluster, placement, **changes):
         restartable_job_ids=(),
         holders=(),
         untransferred_job_ids=(),
+        damaged_job_ids=(),
         incomplete_groups=(),
-        obsolete_object_count=0,
+        undurable_job_ids=(),
+        obsolete_job_ids=(),
+        obsolete_workers=(),
     )
     return replace(status, **changes)
 
@@ -182,7 +185,12 @@ def test_each_step_waits_for_its_condition(cluster):
             "workers [0, 1] to run with writable disks",
         ),
         (targeted, {"incomplete_groups": (0,)}, "the new groups [0] to store the records and the audit log"),
-        (applied, {"obsolete_object_count": 1}, "the workers to delete the shares of the earlier groups"),
+        (applied, {"undurable_job_ids": ("x",)}, "a quorum to hold the new shares of jobs x"),
+        (
+            applied,
+            {"obsolete_workers": (0, 6), "obsolete_job_ids": ("x",)},
+            "workers [0] to delete earlier shares of jobs x",
+        ),
     ):
         assert take_step(request, configuration, **changes) == Waiting(expected)
     assert take_step(request, added, stored_workers=range(1, 10), usable_workers=range(1, 10)) == targeted

@@ -188,3 +188,18 @@ def test_signed_configuration_does_not_prove_an_edited_one(cluster, sign, tmp_pa
     with pytest.raises(RefusedError, match="group_size is 8 in that of coordinator 0 but 7"):
         guard.check_greeting(peer, peer_guard.create_greeting(worker))
     assert (current.cluster, current.is_proven()) == (edited, False)
+
+
+def test_client_refuses_an_edit_of_a_signed_cluster_file(cluster, sign, tmp_path):
+    write_config(tmp_path / "cluster.toml", signed := sign(add_spare(cluster)))
+    configurations = ProfileConfigurations(load_profile(tmp_path, "admin"))
+    assert configurations.load_latest() == signed
+    with (
+        edit_config(tmp_path / "cluster.toml", coordinator_addresses=["localhost:2"]),
+        pytest.raises(ConfigurationError, match=r"configuration 1 in .* is not signed"),
+    ):
+        configurations.load_latest()
+
+
+def test_profile_whose_site_is_retired_uses_the_public_addresses(cluster, tmp_path):
+    assert replace(load_profile(tmp_path, "a"), site="retired").create_routes(cluster.create_successor()) == {}

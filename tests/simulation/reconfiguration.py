@@ -16,6 +16,7 @@ from coded_kmeans.cluster.reconfiguration.procedure import Reconfiguration
 from coded_kmeans.coordinator.service import Coordinator
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.service.current_configuration import CurrentConfiguration
+from coded_kmeans.worker.retirement import WorkerRetirement
 from coded_kmeans.worker.service import Worker
 from tests.simulation import recovery
 from tests.simulation.disk import SimulatedDisk
@@ -66,10 +67,18 @@ class ReconfigurableCluster(recovery.RecoveryCluster):
 
     async def _run_worker(self, machine, network):
         index, current = int(machine.identity.name), self._create_configuration(machine, network)
-        worker = Worker(
-            current.cluster, index, network, self.disks[index], machine.get_wall_time, configuration=current
-        )
-        await worker.serve(f"worker-{index}:1")
+        disk, address = self.disks[index], f"worker-{index}:1"
+
+        async def serve():
+            await Worker(current.cluster, index, network, disk, machine.get_wall_time, configuration=current).serve(
+                address
+            )
+
+        async def erase_objects():
+            disk.delete_durably(disk.list_names())
+
+        await WorkerRetirement(machine.identity, current, erase_objects).run_worker(serve, network, address)
+        await asyncio.Event().wait()
 
     async def _run_coordinator(self, machine, network):
         index, current = int(machine.identity.name), self._create_configuration(machine, network)
@@ -105,6 +114,7 @@ class ReconfigurableCluster(recovery.RecoveryCluster):
             is_local=False,
             load_authority=lambda: SimpleNamespace(sign_configuration=functools.partial(replace, signature="00")),
             check_etcd_authority=lambda cluster, roster: None,
+            discard_revoked_keys=lambda revocation_ids: None,
             commit_configuration=functools.partial(setattr, self, "signed"),
             update_processes=self._start_added_workers,
             update_members=lambda roster: [],

@@ -245,3 +245,22 @@ def test_replacement_is_refused_once_the_new_groups_may_be_signed():
             cluster.call("admin", "replace_worker", 0)
         complete_change(cluster, command)
         assert 0 not in cluster.call("admin", "replace_worker", 0).worker_indexes
+
+
+@pytest.mark.parametrize("is_read_only", [False, True])
+def test_leaving_workers_that_no_coordinator_reaches_delete_their_shares_or_are_named(is_read_only):
+    with start_reconfigurable_cluster(0, group_size=4, spare_count=4) as cluster, contextlib.ExitStack() as faults:
+        (history := History(cluster, Random(0))).run_job()
+        if is_read_only:
+            faults.enter_context(cluster.disks[0].enter_state("read-only"))
+        with mock_members(range(4, 8)):
+            command = cluster.start_command(worker_count=8, fault_threshold=0, group_size=4)
+            cluster.run_until(lambda: cluster.signed.shape_number)
+        command.kill()
+        faults.enter_context(cluster.block_links(cluster.workers[1:4], cluster.coordinators))
+        complete_change(cluster, cluster.start_command(worker_count=4))
+        assert cluster.signed.retired_workers == (0, 1, 2, 3)
+        assert [bool(disk.objects) for disk in cluster.disks[:4]] == [is_read_only, False, False, False]
+        warnings = [each for each in cluster.messages if "has not confirmed" in each]
+        assert ["worker 0 at" in each and "Read-only" in each for each in warnings] == [True] * is_read_only
+        history.check_jobs()

@@ -78,7 +78,7 @@ class ShapeChanges:
         self.adopt_configuration(self.cluster.config.apply_target())
 
     def wait_for_deletions(self):
-        self.wait_for_status(lambda status: status.obsolete_object_count)
+        self.wait_for_status(lambda status: status.obsolete_workers)
 
     def change_shape(self, *target):
         self.add_target(*target)

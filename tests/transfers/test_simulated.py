@@ -133,6 +133,21 @@ def test_abandoned_target_leaves_no_share(changes):
     cluster.assert_result(job_id, "ab")
 
 
+def test_abandoned_target_leaves_no_share_of_a_job_with_lost_labels(changes):
+    cluster = changes.cluster
+    job_id = run_job(cluster, "a")
+    [name, *_] = cluster.coordinators[0].service._context.view.jobs[job_id].commits[-1].labels
+    with cluster.stop_machines(cluster.workers[:5]):
+        for disk in cluster.disks[:5]:
+            del disk.objects[name]
+    changes.add_target(*SMALL_TARGET)
+    changes.wait_for_transfers()
+    assert changes.get_status().damaged_job_ids == (job_id,)
+    changes.adopt_configuration(cluster.config.create_successor(target_shape=None))
+    changes.wait_for_deletions()
+    assert changes.list_shape_numbers() == {None}
+
+
 def test_cancelled_jobs_keep_their_iterations_and_lose_their_rows():
     with start_shape_changes(group_count=2) as changes:
         cluster = changes.cluster

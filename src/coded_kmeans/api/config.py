@@ -1,5 +1,6 @@
 """Configuration files. Relative paths in a file are relative to that file's directory."""
 
+import logging
 import unicodedata
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -32,6 +33,8 @@ RECONFIGURATION_FIELDS = (
     "signature",
 )
 """The fields of `ClusterConfig` that only `cluster reconfigure` writes."""
+
+logger = logging.getLogger(__name__)
 
 
 class Config(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -287,9 +290,15 @@ class Profile(Credentials, frozen=True, kw_only=True):
         if self.site is None:
             return {}
         routes = {normalize_operator(site.name): site.private_routes for site in cluster.sites}
-        if normalize_operator(self.site) not in routes:
+        if (name := normalize_operator(self.site)) in routes:
+            return routes[name]
+        if not cluster.configuration_number:
             raise InvalidInputError(f"site {self.site!r} of the profile is not in {self.cluster}: it has {[*routes]}")
-        return routes[normalize_operator(self.site)]
+        logger.warning(  # A reconfiguration may have retired or renamed it.
+            "site %r of the profile is not in configuration %d, which has %s; using the public addresses",
+            *(self.site, cluster.configuration_number, [*routes]),
+        )
+        return {}
 
     @property
     def minimums(self) -> HolderMinimums:

@@ -1,6 +1,7 @@
 """Certificates from signing requests, for a profile or a bundle. A private key never leaves its host."""
 
 import datetime
+import itertools
 import re
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,7 +19,8 @@ from coded_kmeans.cluster.etcd import MemberConfig
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_key_revocation_id
-from coded_kmeans.storage.files import rename_path, write_file, write_private_file
+from coded_kmeans.service.configuration_file import list_active_configs
+from coded_kmeans.storage.files import rename_path, sync_directory, write_file, write_private_file
 
 _REQUEST_PATTERN = re.compile(rb"-----BEGIN CERTIFICATE REQUEST-----.*?-----END CERTIFICATE REQUEST-----", re.DOTALL)
 
@@ -49,11 +51,11 @@ def list_credentials(target: Path) -> list[Credential]:
         profile = load_config(target, Profile)
         return [_create_credential(get_client_identity(profile.certificate.stem), profile)]
     cluster, credentials = load_config(target / "cluster.toml", ClusterConfig), []
-    for path in sorted(target.glob("workers/*/config.toml")):
+    for path in list_active_configs(target / "workers", cluster.retired_workers):
         worker = load_config(path, WorkerConfig)
         address = cluster.worker_addresses[worker.index]
         credentials.append(_create_credential(Identity("worker", str(worker.index)), worker, address))
-    for path in sorted(target.glob("coordinators/*/config.toml")):
+    for path in list_active_configs(target / "coordinators", cluster.retired_coordinators):
         config = load_config(path, CoordinatorConfig)
         identity = Identity("coordinator", str(config.index))
         credentials.append(_create_credential(identity, config, cluster.coordinator_addresses[config.index]))
@@ -80,7 +82,10 @@ def create_requests(target: Path, *, is_new_key: bool) -> bytes:
 
 
 def sign_requests(target: Path, request_path: Path, authority_directory: Path, validity_days: int) -> bytes:
-    """Return PEM certificates. Identities and hosts come from the signer's `target`, only keys from the requests."""
+    """Return PEM certificates. Identities and hosts come from the signer's `target`, only keys from the requests.
+
+    The administrator's copy of a bundle loses each key that its host replaces, because it is copied to that host again.
+    """
     credentials = list_credentials(target)
     try:
         requests = list(map(x509.load_pem_x509_csr, _REQUEST_PATTERN.findall(request_path.read_bytes())))
@@ -97,7 +102,20 @@ def sign_requests(target: Path, request_path: Path, authority_directory: Path, v
         authority = certificates.CertificateAuthority.load(credential.ca_certificate, key_path)
         public_key, validity_period = certificates.get_request_key(request), datetime.timedelta(days=validity_days)
         issued.append(authority.sign(credential.identity, public_key, credential.hosts, validity_period))
+    if target.is_dir() and (target.resolve().parent.parent / "profiles" / "admin.toml").exists():
+        for credential, certificate in zip(credentials, issued, strict=True):
+            # With a pending key, the host runs from `target` itself, and `install_certificates` replaces the key.
+            if not credential.pending_key.exists() and _is_replaced(credential, certificate):
+                discard_key(credential.private_key, credential.certificate)
     return b"".join(certificate.public_bytes(Encoding.PEM) for certificate in issued)
+
+
+def discard_key(private_key: Path, certificate_path: Path) -> None:
+    """Remove both files, and keep a copy of the certificate by which the key can be revoked."""
+    _copy_certificate(certificate_path)
+    for path in (private_key, certificate_path):
+        path.unlink(missing_ok=True)
+    sync_directory(private_key.parent)
 
 
 def install_certificates(target: Path, certificate_path: Path) -> list[Path]:
@@ -114,7 +132,8 @@ def install_certificates(target: Path, certificate_path: Path) -> list[Path]:
             certificate.verify_directly_issued_by(certificates.load_certificates(credential.ca_certificate)[0])
         except (ValueError, InvalidSignature):
             raise InvalidInputError(f"{certificate_path} was not issued by {credential.ca_certificate}") from None
-    replaced_paths = list(filter(None, map(_copy_replaced_certificate, credentials, issued)))
+    replaced_credentials = itertools.compress(credentials, map(_is_replaced, credentials, issued))
+    replaced_paths = [_copy_certificate(each.certificate) for each in replaced_credentials]
     for credential, certificate in zip(credentials, issued, strict=True):
         if credential.pending_key.exists():
             if credential.identity.role == "holder" and credential.private_key.exists():
@@ -125,17 +144,19 @@ def install_certificates(target: Path, certificate_path: Path) -> list[Path]:
     return replaced_paths
 
 
-def _copy_replaced_certificate(credential: Credential, certificate: x509.Certificate) -> Path | None:
-    """Return None unless the installed certificate has another key than `certificate`."""
+def _is_replaced(credential: Credential, certificate: x509.Certificate) -> bool:
+    """Return whether the installed certificate has another key than `certificate`."""
     try:
-        installed = certificates.load_certificates(credential.certificate)[0]
+        return certificates.load_certificates(credential.certificate)[0].public_key() != certificate.public_key()
     except InvalidInputError:  # None is installed, or it is damaged.
-        return None
-    if installed.public_key() == certificate.public_key():
-        return None
-    revocation_id = compute_key_revocation_id(installed.serial_number)
-    path = credential.certificate.with_name(f"{credential.certificate.name}.replaced-{revocation_id}")
-    write_private_file(path, installed.public_bytes(Encoding.PEM))
+        return False
+
+
+def _copy_certificate(certificate_path: Path) -> Path:
+    certificate = certificates.load_certificates(certificate_path)[0]
+    revocation_id = compute_key_revocation_id(certificate.serial_number)
+    path = certificate_path.with_name(f"{certificate_path.name}.replaced-{revocation_id}")
+    write_private_file(path, certificate.public_bytes(Encoding.PEM))
     return path
 
 

@@ -38,6 +38,7 @@ from coded_kmeans.cluster.link_check import (
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.net.interface import MAXIMUM_LANE
 from coded_kmeans.net.tls import create_ssl_context
+from coded_kmeans.service.configuration_file import list_active_configs
 from coded_kmeans.worker.host_resources import count_usable_memory_bytes
 
 STATUS_TIMEOUT_SECONDS = 15.0
@@ -76,10 +77,10 @@ def _probe_worker_links(cluster: ClusterConfig, workers: list[WorkerConfig]) -> 
 def check_host(directory: Path, worker_disk_bytes: int = 0) -> list[Finding]:
     """Check the bundle or cluster directory. Only the links that its processes open are tested, so peers must run."""
     validate_config(directory / "cluster.toml", cluster := check_stored_configurations(directory))
-    workers = [load_config(path, WorkerConfig) for path in sorted(directory.glob("workers/*/config.toml"))]
-    coordinators = [
-        load_config(path, CoordinatorConfig) for path in sorted(directory.glob("coordinators/*/config.toml"))
-    ]
+    paths = list_active_configs(directory / "workers", cluster.retired_workers)
+    workers = [load_config(path, WorkerConfig) for path in paths]
+    paths = list_active_configs(directory / "coordinators", cluster.retired_coordinators)
+    coordinators = [load_config(path, CoordinatorConfig) for path in paths]
     members = [load_config(path, MemberConfig) for path in sorted(directory.glob("metadata/*/config.toml"))]
     if not (workers or coordinators or members):
         raise InvalidInputError(f"{directory} has no worker, coordinator or etcd member; pass this host's bundle")

@@ -4,6 +4,7 @@ After the TLS handshake the client sends its preamble and the server answers wit
 client finishes before the server has verified it, so that answer is also the proof of acceptance.
 
 A worker or coordinator that accepts another one appends a greeting to its answer, and the client replies with its own.
+A revoked one gets the greeting too and sends none, so that a worker which has missed its retirement learns of it.
 
 A worker that dials a lane other than 0 sends one byte before the TLS handshake: LANE_FLAG plus the lane. It only
 selects the process that runs the handshake.
@@ -17,7 +18,7 @@ import struct
 from collections.abc import Callable
 from typing import NamedTuple, Protocol, TypeVar
 
-from coded_kmeans.errors import PermissionDeniedError, RefusedError, UnavailableError
+from coded_kmeans.errors import CodedKMeansError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.net._transport import AlertError, CertificateError, Context, Stream
 from coded_kmeans.net.connection import TlsConnection
 from coded_kmeans.net.interface import MAXIMUM_LANE, Identity
@@ -91,8 +92,9 @@ async def establish_connection(
             description = f"{peer.role} {peer.name!r} at {address}"
             handler = greeting_handler if peer.role in GREETING_ROLES else None
             greeting = handler.create_greeting(peer) if handler else b""
+            check_greeting = functools.partial(handler.check_greeting, peer) if handler else None
             peer_greeting = await _exchange_preambles(
-                session, description, certificates.is_revoked(certificate), greeting
+                session, description, certificates.is_revoked(certificate), greeting, check_greeting
             )
             if certificates.is_revoked(certificate):  # A revocation may also arrive during the exchange.
                 raise PermissionDeniedError(f"the certificate of {description} is revoked")
@@ -141,8 +143,17 @@ def check_protocol_version(peer_version: int, address: str) -> None:
         )
 
 
-async def _exchange_preambles(session: _Session, address: str, is_peer_revoked: bool, greeting: bytes) -> bytes:
-    """Return the peer's greeting. It is empty if the server has none, or if the peer has none."""
+async def _exchange_preambles(
+    session: _Session,
+    address: str,
+    is_peer_revoked: bool,
+    greeting: bytes,
+    check_greeting: Callable[[bytes], None] | None,
+) -> bytes:
+    """Return the peer's greeting. It is empty if the server has none, or if the peer has none.
+
+    `check_greeting` receives the greeting of a server that refuses this process as revoked.
+    """
     own_preamble = PREAMBLE.pack(REVOKED_MAGIC if is_peer_revoked else PREAMBLE_MAGIC, PROTOCOL_VERSION)
     if not session.is_server:
         session.stream.write_plaintext(own_preamble)
@@ -150,11 +161,16 @@ async def _exchange_preambles(session: _Session, address: str, is_peer_revoked: 
             await _flush_output(session)
             return b""
     peer_preamble = await _run_operation(session, lambda: session.stream.read_plaintext(PREAMBLE.size))
+    if check_greeting and not session.is_server and peer_preamble == PREAMBLE.pack(REVOKED_MAGIC, PROTOCOL_VERSION):
+        with contextlib.suppress(OSError, CodedKMeansError):  # The revocation is the error to report.
+            check_greeting(await _read_greeting(session))
     peer_magic, peer_version = parse_preamble(peer_preamble, address)
     if session.is_server and greeting and not is_peer_revoked and peer_version == PROTOCOL_VERSION:
         return await _exchange_greetings(session, PREAMBLE.pack(GREETING_MAGIC, PROTOCOL_VERSION), greeting)
     if session.is_server:
         session.stream.write_plaintext(own_preamble)
+        if greeting and is_peer_revoked:
+            session.stream.write_plaintext(GREETING_LENGTH.pack(len(greeting)) + greeting)
         await _flush_output(session)
     check_protocol_version(peer_version, address)
     has_greeting = not session.is_server and peer_magic == GREETING_MAGIC
@@ -165,6 +181,10 @@ async def _exchange_greetings(session: _Session, preamble: bytes, greeting: byte
     """Both sides send before they check, so that each can report a difference."""
     session.stream.write_plaintext(preamble + GREETING_LENGTH.pack(len(greeting)) + greeting)
     await _flush_output(session)
+    return await _read_greeting(session)
+
+
+async def _read_greeting(session: _Session) -> bytes:
     [byte_count] = GREETING_LENGTH.unpack(await _read_exactly(session, GREETING_LENGTH.size))
     if byte_count > MAXIMUM_GREETING_BYTES:
         raise RefusedError(f"a greeting has {byte_count} bytes; the limit is {MAXIMUM_GREETING_BYTES}")

@@ -6,6 +6,7 @@ A file is one line of JSON and one with its checksum, so that damage is never mi
 import contextlib
 import logging
 import threading
+from collections.abc import Collection
 from pathlib import Path
 from typing import Annotated
 
@@ -112,8 +113,15 @@ def load_cluster(
     return files.cluster, files
 
 
+def list_active_configs(kind_directory: Path, retired_indexes: Collection[int]) -> list[Path]:
+    """Return each `config.toml` of `workers` or `coordinators` whose process is not retired, also by its own marker."""
+    retired_names = set(map(str, retired_indexes))
+    paths = (path for path in kind_directory.glob("*/config.toml") if path.parent.name not in retired_names)
+    return sorted(path for path in paths if not path.with_name(RETIRED_FILE_NAME).exists())
+
+
 def mark_retired(process_directory: Path) -> None:
-    """Keep `cluster up` from starting the process again."""
+    """Keep `cluster up` from starting the process again. A worker must first have run to delete its shares."""
     with contextlib.suppress(OSError):
         write_file(process_directory / RETIRED_FILE_NAME, b"")
 

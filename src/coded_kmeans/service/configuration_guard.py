@@ -25,6 +25,7 @@ from coded_kmeans.api.configuration import RESTORE_HINT, Configuration, Configur
 from coded_kmeans.errors import RefusedError, UnavailableError
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.service.current_configuration import CurrentConfiguration
+from coded_kmeans.service.retirement import is_retired
 
 
 class _Greeting(msgspec.Struct, frozen=True):
@@ -37,7 +38,7 @@ class _Greeting(msgspec.Struct, frozen=True):
     minimum_group_size: int
     """The lower bound on the size under which shares were stored, as far as the process knows."""
     signed: bytes = b""
-    """The encoded configuration, if the receiver had an earlier one at its previous handshake."""
+    """The encoded configuration, if the receiver is retired or had an earlier one at its previous handshake."""
 
 
 class ConfigurationGuard:
@@ -74,7 +75,9 @@ class ConfigurationGuard:
         self._configuration, self._is_stored = Configuration.create(cluster), True
 
     def create_greeting(self, peer: Identity | None = None) -> bytes:
-        signed = self._current.signed if self._current and peer in self._outdated_peers else b""
+        current, signed = self._current, b""
+        if current and peer and (peer in self._outdated_peers or is_retired(peer, current.cluster)):
+            signed = current.signed
         evidence = self._has_jobs, self._has_shares, self._minimum_group_size
         return msgspec.msgpack.encode(_Greeting(self._configuration, self._is_stored, *evidence, signed))
 

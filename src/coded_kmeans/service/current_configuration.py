@@ -31,11 +31,19 @@ class CurrentConfiguration:
         self.cluster, self.signed = cluster, encode_configuration(cluster)
         self.is_proven: Callable[[], bool] = lambda: True
         """Whether no edit of the cluster file can contradict the stored shares."""
+        self.retention_seconds: int | None = None
+        """That of a coordinator's own `config.toml`."""
+        self.check_applied: Callable[[], None] = lambda: None
+        """Raises until the process has done what a StoreConfiguration confirms besides the stored copy."""
         self.listeners: list[Callable[[ClusterConfig], None]] = []
         """Called before the process handles any further message."""
         self._ca_certificate, self._store = ca_certificate, store
         self._stored_number = 0
         self._store_thread: threading.Thread | None = None
+
+    @property
+    def follows_changes(self) -> bool:
+        return self._ca_certificate is not None
 
     def adopt_if_later(self, signed: bytes, source: str) -> None:
         """Raise ConfigurationError if `signed` is later but invalid. A failing disk does not delay the adoption."""
@@ -91,7 +99,10 @@ class CurrentConfiguration:
 
     async def handle_request(self, request: GetConfiguration | StoreConfiguration) -> Message:
         if isinstance(request, GetConfiguration):
-            return ConfigurationCopy(Configuration.create(self.cluster), self.signed, self.is_proven())
+            return ConfigurationCopy(
+                Configuration.create(self.cluster), self.signed, self.is_proven(), self.retention_seconds
+            )
         self.adopt_if_later(request.signed, "a client's request")
+        self.check_applied()
         await self.wait_until_stored()
         return Done()

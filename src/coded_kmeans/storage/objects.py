@@ -75,7 +75,7 @@ class ObjectStore:
         """Of the directory whose lock is held and whose owner has been checked."""
         self.is_listing_incomplete = False
         """Whether the latest listing could not read a job's directory."""
-        self._has_margin = False
+        self._has_margin = self._is_erased = False
         self.sharing_workers: set[int] = set()
         """The workers whose data directories were on this file system when the directory was opened."""
         self._mount_point = find_mount_point(directory)
@@ -89,6 +89,8 @@ class ObjectStore:
         """Store `data` durably. If an intact object `name` exists, it keeps its content."""
         path = self._get_path(name)
         with self._get_name_lock(name):
+            if self._is_erased:
+                raise OSError(errno.EROFS, "Data directory is erased")
             for attempt in range(1, _WRITE_ATTEMPT_COUNT + 1):
                 try:
                     self._restore_directory()
@@ -183,6 +185,17 @@ class ObjectStore:
                 sync_directory(job_directory)
             except FileNotFoundError:  # `delete` has removed the empty directory meanwhile.
                 sync_directory(self._directory)
+
+    def erase_objects(self) -> None:
+        """Remove every object durably, and refuse all later writes. Raise OSError if one may remain."""
+        self._is_erased = True
+        for lock in self._name_locks:
+            with lock:  # It waits for a running write.
+                pass
+        self._restore_directory()
+        self.delete_durably(self._list_files())
+        if self.is_listing_incomplete:
+            raise OSError(errno.EIO, "Data directory cannot be listed")
 
     def get_free_bytes(self) -> int:
         """Refill the reserve, and return the space for shares."""

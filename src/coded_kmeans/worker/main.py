@@ -9,17 +9,18 @@ from coded_kmeans.net.connection import set_core_count
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.tls import TlsNetwork
 from coded_kmeans.planning.engines import choose_engine_count
-from coded_kmeans.service.configuration_file import load_cluster
+from coded_kmeans.service.configuration_file import list_active_configs, load_cluster, mark_retired
 from coded_kmeans.service.configuration_guard import ConfigurationGuard
 from coded_kmeans.service.current_configuration import CurrentConfiguration
 from coded_kmeans.service.process import run_service, start_monitoring
-from coded_kmeans.service.retirement import serve_until_retired
+from coded_kmeans.service.saved_settings import check_saved_settings
 from coded_kmeans.storage.mounts import check_mount_point
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.worker.earlier_records import collect_evidence
 from coded_kmeans.worker.engine_process import ChildProcess
 from coded_kmeans.worker.heap import manage_heap, read_resident_bytes, retain_heap
 from coded_kmeans.worker.host_resources import count_usable_cores, count_usable_memory_bytes
+from coded_kmeans.worker.retirement import WorkerRetirement
 from coded_kmeans.worker.service import EngineOptions, Worker
 from coded_kmeans.worker.shares import get_reserve_fraction
 
@@ -29,7 +30,7 @@ def _apply_host_resources(config_path: Path, cluster: ClusterConfig) -> tuple[Cl
 
     The workers of one cluster directory or bundle run on one host, and divide its cores and memory.
     """
-    worker_count = max(len(list(config_path.absolute().parent.parent.glob("*/config.toml"))), 1)
+    worker_count = max(len(list_active_configs(config_path.absolute().parent.parent, cluster.retired_workers)), 1)
     memory_bytes = count_usable_memory_bytes() // worker_count
     cluster = cluster.raise_memory_budget(int((cluster.worker_memory_fraction or 0) * memory_bytes))
     memory_bytes = min(cluster.worker_memory_budget_bytes, memory_bytes)
@@ -41,6 +42,7 @@ def run_worker(config_path: Path) -> None:
     retain_heap()
     config = load_config(config_path, WorkerConfig)
     cluster, files = load_cluster(config_path, config)
+    check_saved_settings(config_path, config, cluster)
     cluster, core_count, default_engine_count = _apply_host_resources(config_path, cluster)
     set_core_count(core_count)
     mount_state_path = config_path.with_name(f"worker-{config.index}.mount-point")
@@ -105,4 +107,11 @@ def run_worker(config_path: Path) -> None:
             heap_task = manage_heap(worker.get_sent_bytes, budget_bytes, worker.get_engine_resident_bytes)
             await asyncio.gather(heap_task, guard.run_service(worker.serve(config.listen_address)))
 
-    run_service(f"worker {config.index}", lambda: serve_until_retired(config_path, identity, current, serve))
+    def erase_objects() -> None:
+        try:
+            objects.erase_objects()
+        finally:  # The host's other processes must start even if this disk stays read-only.
+            mark_retired(config_path.parent)
+
+    retirement = WorkerRetirement(identity, current, lambda: asyncio.to_thread(erase_objects))
+    run_service(f"worker {config.index}", lambda: retirement.run_worker(serve, network, config.listen_address))

@@ -1,8 +1,10 @@
 """The worker: accepts peers and clients, and follows the coordinators."""
 
 import asyncio
+import contextlib
 import functools
 import logging
+import random
 import secrets
 import time
 from collections import defaultdict
@@ -65,6 +67,7 @@ INVENTORY_CHUNK_SIZE = 10_000
 MAXIMUM_BACKLOG_BYTES = 64 * 2**20
 """A connection to a coordinator that has stopped reading is closed at this backlog."""
 MAXIMUM_RECONNECT_SECONDS = 1.0
+PROBE_SECONDS = 5.0
 
 _decoder: msgspec.msgpack.Decoder[CoordinatorMessage] = msgspec.msgpack.Decoder(CoordinatorMessage)
 logger = logging.getLogger(__name__)
@@ -175,6 +178,8 @@ class Worker:
                 for supervisor in self._supervisors:
                     self._tasks.create_task(supervisor.supervise_processes())
                 self._follow_coordinators()
+                if self._configuration.follows_changes:
+                    self._tasks.create_task(self._probe_workers())
         finally:
             self._follower_tasks.clear()
             self._engine.close()
@@ -310,6 +315,19 @@ class Worker:
                 self._link_errors[index] = str(error)
             delay = min(2 * delay + 0.05, MAXIMUM_RECONNECT_SECONDS)
             await asyncio.sleep(delay)
+
+    async def _probe_workers(self) -> None:
+        """While no coordinator is connected, all may have moved. A handshake with any worker then reveals that."""
+        generator = random.Random(self._index)
+        while True:
+            await asyncio.sleep(PROBE_SECONDS)
+            index = generator.choice([each for each in self._cluster.worker_indexes if each != self._index])
+            for _ in range(0 if self._links else 2):  # Only the second handshake carries a later configuration.
+                with contextlib.suppress(CodedKMeansError, TimeoutError):
+                    async with asyncio.timeout(PROBE_SECONDS):
+                        address = self._cluster.worker_addresses[index]
+                        (await self._network.connect(address, Identity("worker", str(index)))).close()
+                    break
 
     async def _serve_link(self, link: _CoordinatorLink) -> None:
         link.connection.start(functools.partial(self._handle_message, link), lambda: None)

@@ -31,7 +31,7 @@ def back_up_metadata(snapshot_file: SnapshotFile, config_file: CoordinatorConfig
     if snapshot_file.is_dir() or not snapshot_file.parent.is_dir():
         raise InvalidInputError(f"{snapshot_file} must be a file in an existing directory")
     config, cluster, files = _load_configs(config_file)
-    snapshot = _run_with_store(config_file, config, lambda store: create_snapshot(store, cluster.cluster_id))
+    snapshot = _run_with_store(config_file, config, cluster, lambda store: create_snapshot(store, cluster.cluster_id))
     if files.is_stored:
         snapshot = msgspec.structs.replace(snapshot, configuration=files.configuration)
     write_snapshot(snapshot_file, snapshot)
@@ -61,7 +61,7 @@ def restore_metadata(snapshot_file: SnapshotFile, config_file: CoordinatorConfig
         entry = create_entry_at(time.time(), Identity("coordinator", str(config.index)), "restore")
         return await restore_snapshot(store, cluster.cluster_id, snapshot, entry)
 
-    generation_id = _run_with_store(config_file, config, restore)
+    generation_id = _run_with_store(config_file, config, cluster, restore)
     print(f"Restored as generation {generation_id}; jobs: {snapshot.job_count}. Start the coordinators to reconcile.")
 
 
@@ -74,14 +74,17 @@ def _load_configs(config_file: Path) -> tuple["CoordinatorConfig", "ClusterConfi
 
 
 def _run_with_store(
-    config_file: Path, config: "CoordinatorConfig", operation: Callable[["MetadataStore"], Awaitable[Result]]
+    config_file: Path,
+    config: "CoordinatorConfig",
+    cluster: "ClusterConfig",
+    operation: Callable[["MetadataStore"], Awaitable[Result]],
 ) -> Result:
     import asyncio
 
     from coded_kmeans.coordinator.main import open_configured_store
 
     async def run_operation() -> Result:
-        async with open_configured_store(config, config_file) as store:
+        async with open_configured_store(config, config_file, cluster) as store:
             return await operation(store)
 
     return asyncio.run(run_operation())

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from coded_kmeans.cluster.reconfiguration.roster import Roster
 from coded_kmeans.errors import InvalidInputError
-from coded_kmeans.storage.files import sync_directory
+from coded_kmeans.storage.files import create_directory, rename_path, sync_directory
 
 RETIRED_DIRECTORY_NAME = "retired"
 """Beside `hosts`. It receives the bundle of a retired host once another host has that address."""
@@ -45,9 +45,10 @@ def move_bundles(directory: Path, roster: Roster) -> set[Path]:
     moved_bundles = set()
     for bundle, source in find_bundles(directory, roster).items():
         if source != bundle and bundle.exists():
-            (retired_directory := directory / RETIRED_DIRECTORY_NAME).mkdir(exist_ok=True)
+            create_directory(retired_directory := directory / RETIRED_DIRECTORY_NAME)
             bundle.rename(tempfile.mkdtemp(prefix=f"{bundle.name}-", dir=retired_directory))
-        if source and source != bundle:
-            moved_bundles.add(source.rename(bundle))
             sync_directory(bundle.parent)
+        if source and source != bundle:
+            rename_path(source, bundle)
+            moved_bundles.add(bundle)
     return moved_bundles

@@ -2,13 +2,13 @@
 
 import fcntl
 import shutil
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, Profile, load_config, parse_config
 from coded_kmeans.api.signed_configuration import copy_signed_fields
-from coded_kmeans.cluster.certificates import CertificateAuthority
+from coded_kmeans.cluster.certificates import CertificateAuthority, load_certificates
 from coded_kmeans.cluster.directory import create_host_endpoint
 from coded_kmeans.cluster.directory_writer import (
     Endpoint,
@@ -18,13 +18,15 @@ from coded_kmeans.cluster.directory_writer import (
     write_coordinator,
     write_worker,
 )
+from coded_kmeans.cluster.enrollment import discard_key
 from coded_kmeans.cluster.inventory import Host
 from coded_kmeans.cluster.reconfiguration.bundles import find_bundles, move_bundles
 from coded_kmeans.cluster.reconfiguration.etcd_members import order_members, write_members
 from coded_kmeans.cluster.reconfiguration.roster import Roster
 from coded_kmeans.errors import InvalidInputError, RefusedError
+from coded_kmeans.net.peer_certificates import compute_key_revocation_id
 from coded_kmeans.service.configuration_file import mark_retired
-from coded_kmeans.storage.files import open_atomic_file, sync_directory
+from coded_kmeans.storage.files import create_directory, write_file
 
 
 class ClusterFiles:
@@ -41,12 +43,14 @@ class ClusterFiles:
         self.directory, self.profile = directory, load_config(profile_path, Profile)
         self.is_local = self.profile.cluster.parent.resolve() == directory.resolve()
         self._authority_directory = authority_directory
+        self.running_retentions: list[int | None] = []
+        """The `retention_seconds` of the running coordinators. The bundles in `directory` lack the hosts' edits."""
         self._has_keys = (self.is_local or self._has_all_certificates()) if has_keys is None else has_keys
 
     def _has_all_certificates(self) -> bool:
         """A process's certificate is written before its `config.toml`, so an interruption does not change this."""
         paths = self.directory.glob("hosts/*/*/*/config.toml")
-        return all(path.with_name("identity.crt").exists() for path in paths)
+        return all(any(path.parent.glob("identity.crt*")) for path in paths)
 
     @contextmanager
     def lock_directory(self) -> Iterator[None]:
@@ -69,7 +73,7 @@ class ClusterFiles:
         return {int(path.parent.name): path.parent for path in paths}
 
     def _load_coordinator_config(self) -> CoordinatorConfig:
-        """All coordinators have the same metadata store and retention."""
+        """All coordinators have the same metadata store."""
         if not (directories := self._list_process_directories("coordinators")):
             raise InvalidInputError(f"{self.directory} has no coordinator's config.toml; restore the bundles in it")
         return load_config(directories[max(directories)] / "config.toml", CoordinatorConfig)
@@ -104,6 +108,12 @@ class ClusterFiles:
         if (self.find_new_members(roster) or adds_coordinator) and has_etcd and self._has_keys:
             self.load_authority("etcd-ca")
 
+    def discard_revoked_keys(self, revocation_ids: Collection[str]) -> None:
+        """Keep a copy of a bundle from overwriting the key with which its host has replaced a revoked one."""
+        for path in list(self.directory.glob("hosts/*/*/*/*.crt")) if revocation_ids else ():
+            if compute_key_revocation_id(load_certificates(path)[0].serial_number) in revocation_ids:
+                discard_key(path.with_suffix(".key"), path)
+
     def update_members(self, roster: Roster) -> list[Path]:
         """Write the etcd members of `roster`. If they have changed, return the bundles that this affects."""
         if not (members := self.find_new_members(roster)):
@@ -115,13 +125,12 @@ class ClusterFiles:
     def commit_configuration(self, cluster: ClusterConfig) -> None:
         """The administrator's cluster file is written first. A repetition of the command continues from it."""
         _update_cluster_files([self.profile.cluster], cluster)
-        sync_directory(self.profile.cluster.parent)
 
     def update_processes(self, roster: Roster) -> list[Path]:
         """Write the directories of the processes of `roster`. Return the bundles that their hosts must receive."""
         cluster, bundles = roster.cluster, move_bundles(self.directory, roster)
         first_added_index = len(cluster.worker_addresses) - cluster.added_worker_count
-        for kind, retired in (("workers", cluster.retired_workers), ("coordinators", cluster.retired_coordinators)):
+        for kind in ("workers", "coordinators"):
             directories = self._list_process_directories(kind)
             for index, endpoint in self._list_endpoints(roster, kind).items():
                 if index in directories and _update_listen_addresses(directories[index], endpoint):
@@ -129,8 +138,9 @@ class ClusterFiles:
                 elif index not in directories and (kind != "workers" or index >= first_added_index):
                     self._create_process(kind, index, endpoint, cluster)
                     bundles.add(endpoint.root)
-            for index in directories.keys() & retired:
-                mark_retired(directories[index])
+        for index, path in self._list_process_directories("coordinators").items():
+            if index in cluster.retired_coordinators:  # A worker marks itself, once it has deleted its shares.
+                mark_retired(path)
         _update_cluster_files(self.directory.glob("hosts/*/cluster.toml"), cluster)
         return [] if self.is_local else sorted(bundles)
 
@@ -147,7 +157,7 @@ class ClusterFiles:
     def _create_process(self, kind: str, index: int, endpoint: Endpoint, cluster: ClusterConfig) -> None:
         """`config.toml` is written last, so a directory without it is the remainder of an interrupted call."""
         shutil.rmtree(endpoint.root / kind / str(index), ignore_errors=True)
-        endpoint.root.mkdir(parents=True, exist_ok=True)
+        create_directory(endpoint.root)
         for path in (self.directory / "ca.crt", self.profile.cluster):
             copy_public_file(path, endpoint.root)
         issuer = self.load_authority() if self._has_keys else None
@@ -156,7 +166,9 @@ class ClusterFiles:
             return
         template = self._load_coordinator_config()
         etcd_issuer = self.load_authority("etcd-ca") if issuer and template.etcd_endpoints else None
-        settings = template.etcd_endpoints, template.retention_seconds
+        retentions = [each for each in self.running_retentions if each is not None]
+        keeps_jobs = not retentions or None in self.running_retentions
+        settings = template.etcd_endpoints, None if keeps_jobs else max(retentions)
         write_coordinator(self.directory, endpoint, index, issuer, etcd_issuer, cluster, *settings)
 
 
@@ -168,8 +180,7 @@ def _update_cluster_files(paths: Iterable[Path], cluster: ClusterConfig) -> None
             updated = copy_signed_fields(cluster, present := parse_config(path, ClusterConfig))
             updates[content] = content if updated == present else encode_config(updated)
         if updates[content] != content:
-            with open_atomic_file(path) as file:
-                file.write(updates[content])
+            write_file(path, updates[content])
 
 
 def _update_listen_addresses(process_directory: Path, endpoint: Endpoint) -> bool:

@@ -6,11 +6,12 @@ status, so a repetition continues an interrupted change, and another request rep
 
 import asyncio
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.reconfiguration_requests import (
+    RETIREMENT_TIMEOUT_SECONDS,
     GetReconfigurationStatus,
     ReconfigurationStatus,
     StoreConfiguration,
@@ -50,6 +51,7 @@ class Reconfiguration:
     consent_paths: Sequence[Path] = ()
     report: Callable[[str], None] = lambda message: None
     waiting_reason: str = "the cluster"
+    _asked_workers: set[int] = field(default_factory=set)
 
     async def prepare_change(self) -> tuple[ChangePlan, list[str]]:
         """Return the plan, and the holders whose consent it lacks. This changes nothing."""
@@ -60,6 +62,11 @@ class Reconfiguration:
         await self._confirm_configuration()
         cluster, roster = session.cluster, self.request.match_processes(session.cluster)
         self.files.check_change(cluster, roster)
+        if (
+            len(roster.cluster.coordinator_addresses) > len(cluster.coordinator_addresses)
+            and not self.files.running_retentions
+        ):
+            self.report("warning: no coordinator has answered, so the added ones get no retention_seconds")
         try:
             status = await self._get_status()
         except UnavailableError as error:
@@ -74,11 +81,21 @@ class Reconfiguration:
 
     async def _confirm_configuration(self) -> None:
         """Adopt the latest configuration that a process has. An edited cluster file must never be signed (leak)."""
-        copies = await self.session.fetch_configurations(self.session.cluster.worker_indexes)
+        session = self.session
+        if not (copies := await session.fetch_configurations(session.cluster.worker_indexes)):
+            # The request may take back new addresses at which no process listens yet.
+            requested = self.request.match_processes(session.cluster).cluster
+            for index in session.cluster.worker_indexes:
+                session.get_worker(index).update_address(requested.worker_addresses[index])
+            for index in session.cluster.coordinator_indexes:
+                session.coordinators[index].update_address(requested.coordinator_addresses[index])
+            copies = await session.fetch_configurations(session.cluster.worker_indexes)
         if not copies:
             raise UnavailableError("no worker or coordinator answers; check that the cluster is running")
         for source, copy in copies.items():
             copy.configuration.check_predecessor(source, self.session.cluster, str(self.files.profile.cluster))
+        sources = (each.description for each in session.coordinators)
+        self.files.running_retentions = [copies[each].retention_seconds for each in sources if each in copies]
         if not any(copy.is_stored for copy in copies.values()):
             raise RefusedError(
                 "no process has stored the values of the cluster file since the upgrade; start every "
@@ -125,9 +142,11 @@ class Reconfiguration:
         self._check_consents(missing_holders)
         session, authority = self.session, self.files.load_authority()
         first = session.cluster
+        self.files.discard_revoked_keys(session.peer_certificates.list_revocation_ids())
         self.files.check_etcd_authority(first, self.request.match_processes(first))
         while True:
             self.files.commit_configuration(cluster := session.cluster)
+            await self._confirm_deletions(cluster)
             roster = self.request.match_processes(cluster)
             if roster.cluster != cluster:
                 successor: ClusterConfig | None = roster.cluster.create_successor()
@@ -145,15 +164,41 @@ class Reconfiguration:
                 session.adopt_if_later(encode_configuration(successor), "this command")
                 self.report(f"Signed configuration {successor.configuration_number}")
 
+    async def _confirm_deletions(self, cluster: ClusterConfig) -> None:
+        """Give `cluster` to its retired workers before any peer can, and name those that confirm no deletion.
+
+        They are revoked only afterwards, so the repetition of a killed command asks them again.
+        """
+        session, revocation_ids = self.session, set(self.session.peer_certificates.list_revocation_ids())
+        calls = {
+            index: WorkerCall(session.get_worker(index))
+            for index in set(cluster.retired_workers).difference(self._asked_workers)
+            if compute_identity_revocation_id(Identity("worker", str(index))) not in revocation_ids
+        }
+        if not calls:
+            return
+        self._asked_workers.update(calls)
+        self.waiting_reason = f"the retired workers {sorted(calls)} to delete their shares"
+        async with TaskScope() as scope:
+            for call in calls.values():
+                scope.start_task(call.run(StoreConfiguration(encode_configuration(cluster)), scope.notify_waiters))
+            await scope.wait_until(lambda: not scope.task_count, RETIREMENT_TIMEOUT_SECONDS)
+        for _, call in sorted(calls.items()):
+            call.worker.close()
+            if not call.has_succeeded:
+                self.report(
+                    f"warning: retired {call.worker.description} has not confirmed the deletion of its shares "
+                    f"({call.error or 'no response'}); start it once, or erase its data directory"
+                )
+
     async def _wait_for_successor(self, cluster: ClusterConfig, first: ClusterConfig) -> ClusterConfig | None:
         """Return the next configuration, or None once the change is complete.
 
-        Meanwhile, carry `cluster` to the processes that were not retired in `first`, where this command began.
+        Meanwhile, carry `cluster` to its workers, and to the coordinators that were not retired in `first`.
         """
         session, request = self.session, StoreConfiguration(encode_configuration(cluster))
-        worker_indexes = sorted({*first.worker_indexes, *cluster.worker_indexes})
         coordinator_indexes = sorted({*first.coordinator_indexes, *cluster.coordinator_indexes})
-        workers = {index: WorkerCall(session.get_worker(index)) for index in worker_indexes}
+        workers = {index: WorkerCall(session.get_worker(index)) for index in cluster.worker_indexes}
         coordinators = {index: WorkerCall(session.coordinators[index]) for index in coordinator_indexes}
         calls, delay_seconds = [*workers.values(), *coordinators.values()], POLL_SECONDS
         loop, reported_reason, report_time = asyncio.get_running_loop(), "", 0.0
@@ -185,6 +230,8 @@ class Reconfiguration:
         step = choose_step(cluster, plan, status, stored_workers, stored_coordinators)
         if isinstance(step, ClusterConfig) and step.target_shape and not cluster.target_shape:
             self._check_consents(await self._list_missing_consents(plan, status))
+        if isinstance(step, ClusterConfig) and step.shape_number != cluster.shape_number and status.damaged_job_ids:
+            self.report(f"warning: the new groups lack the lost results of jobs {', '.join(status.damaged_job_ids)}")
         if step is None:
             await self._remove_retired_processes(cluster)
         return step

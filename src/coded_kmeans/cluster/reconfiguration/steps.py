@@ -5,7 +5,7 @@
 | Added processes and new addresses | At once, by `procedure.py` |
 | A target shape | Its new members run, and no job is open, running or restartable |
 | That shape in effect | Its groups hold every result, every record and the audit log |
-| Retired processes | The earlier shares are deleted, and a remaining coordinator runs |
+| Retired processes | The new shares are durable, the old ones are deleted, and a coordinator runs |
 
 All but the first also need the previous configuration on a quorum of each group.
 """
@@ -73,8 +73,13 @@ def _wait_for_transfer(target: Shape, status: ReconfigurationStatus) -> Waiting 
     return None
 
 
-def _wait_for_deletions(status: ReconfigurationStatus) -> Waiting | None:
-    return Waiting("the workers to delete the shares of the earlier groups") if status.obsolete_object_count else None
+def _wait_for_deletions(plan: ChangePlan, status: ReconfigurationStatus) -> Waiting | None:
+    """A leaving worker deletes all of its shares when it retires, whether or not a coordinator has seen them."""
+    if plan.leaving_workers and status.undurable_job_ids:
+        return Waiting(f"a quorum to hold the new shares of jobs {_format_names(status.undurable_job_ids)}")
+    if workers := sorted(set(status.obsolete_workers).difference(plan.leaving_workers)):
+        return Waiting(f"workers {workers} to delete earlier shares of jobs {_format_names(status.obsolete_job_ids)}")
+    return None
 
 
 def _wait_for_coordinator(
@@ -137,5 +142,5 @@ def choose_step(
     elif plan.target:
         waiting = _wait_for_members(cluster, plan.target, status) or _wait_for_jobs(status)
     else:
-        waiting = _wait_for_deletions(status) or _wait_for_coordinator(cluster, plan, stored_coordinators)
+        waiting = _wait_for_deletions(plan, status) or _wait_for_coordinator(cluster, plan, stored_coordinators)
     return waiting or find_successor(cluster, plan)

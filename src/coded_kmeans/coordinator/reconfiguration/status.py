@@ -1,16 +1,23 @@
 """What `cluster reconfigure` waits for before it signs the next configuration."""
 
+import functools
+import operator
 from collections import Counter
 
 from coded_kmeans.api.audit_copies import AUDIT_SCOPE, decode_entry, is_segment_name
 from coded_kmeans.api.reconfiguration_requests import ReconfigurationStatus
 from coded_kmeans.api.records import CLUSTER_SCOPE
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.reconfiguration.transfers import count_obsolete_objects, list_untransferred_jobs
+from coded_kmeans.coordinator.reconfiguration.transfers import (
+    find_obsolete_shares,
+    list_damaged_jobs,
+    list_undurable_objects,
+    list_untransferred_jobs,
+)
 from coded_kmeans.coordinator.recovery.record_table import RecordTable
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.errors import UnavailableError
-from coded_kmeans.mpc.runtime.messages import build_bitmap
+from coded_kmeans.mpc.runtime.messages import build_bitmap, iterate_bitmap
 
 
 def _find_record_replicas(context: Context, table: RecordTable) -> int:
@@ -57,16 +64,25 @@ def get_reconfiguration_status(context: Context, table: RecordTable) -> Reconfig
     cluster, view, registry = context.cluster, context.view, context.registry
     if not view.has_configuration:
         raise UnavailableError(f"the metadata store does not have configuration {cluster.configuration_number} yet")
-    responsive = set(registry.get_responsive_workers(cluster.worker_indexes)) - set(context.suspects.excluded_workers)
+    responsive = registry.get_responsive_workers(cluster.worker_indexes)
+    writable = [index for index in responsive if not registry.links[index].heartbeat.write_error]
+    obsolete_shares = find_obsolete_shares(context, build_bitmap(writable))
     return ReconfigurationStatus(
         configuration_number=cluster.configuration_number,
         groups=view.placement.groups,
         former_members=tuple(index for _, index in view.placement.former_members),
-        usable_workers=tuple(index for index in sorted(responsive) if not registry.links[index].heartbeat.write_error),
+        usable_workers=tuple(sorted(set(writable).difference(context.suspects.excluded_workers))),
         active_job_ids=tuple(job_id for job_id, each in view.jobs.items() if each.job.state in ("open", "running")),
         restartable_job_ids=tuple(job_id for job_id, each in view.jobs.items() if _is_restartable(each)),
         holders=tuple(sorted({manifest.holder for each in view.jobs.values() for manifest in each.manifests})),
         untransferred_job_ids=tuple(list_untransferred_jobs(context)) if cluster.target_shape else (),
+        damaged_job_ids=tuple(list_damaged_jobs(context)),
         incomplete_groups=_list_incomplete_groups(context, table),
-        obsolete_object_count=count_obsolete_objects(context),
+        undurable_job_ids=tuple(
+            job_id
+            for job_id, each in view.jobs.items()
+            if not context.lost_objects.issuperset(list_undurable_objects(context, each))
+        ),
+        obsolete_job_ids=tuple(obsolete_shares),
+        obsolete_workers=tuple(iterate_bitmap(functools.reduce(operator.or_, obsolete_shares.values(), 0))),
     )

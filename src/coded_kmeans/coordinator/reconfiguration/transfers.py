@@ -50,6 +50,14 @@ def list_untransferred_jobs(context: Context) -> list[str]:
     return [job_id for job_id, each in jobs if each.retained_commits and not _is_transferred(context, each)]
 
 
+def list_damaged_jobs(context: Context) -> list[str]:
+    """Return the ids of the jobs whose transfer to `target_shape` omits a lost object."""
+    if not (target := context.cluster.target_shape):
+        return []
+    transfers = {key: find_latest_transfer(each.transfers, target.number) for key, each in context.view.jobs.items()}
+    return [key for key, each in transfers.items() if each and len(each.list_objects(key)) < len(each.list_outputs())]
+
+
 def is_obsolete_object(context: Context, progress: JobProgress, name: str) -> bool:
     """Return whether `name`, which is no live object, belongs to a replaced shape or an abandoned transfer.
 
@@ -64,20 +72,31 @@ def is_obsolete_object(context: Context, progress: JobProgress, name: str) -> bo
     return shape_number is not None or (progress.has_replaced_shape and not is_record_name(name))
 
 
-def has_durable_transfer(context: Context, progress: JobProgress) -> bool:
-    """Return whether Q members of its group hold each transferred object now. Only then are the old shares deleted."""
+def is_abandoned_object(context: Context, progress: JobProgress, name: str) -> bool:
+    """Return whether `name` was transferred to a shape that never took effect, so that nothing depends on it."""
+    shape_number = parse_shape_number(name)
+    has_taken_effect = shape_number is None or any(each.number == shape_number for each in context.cluster.shapes)
+    return not has_taken_effect and is_obsolete_object(context, progress, name)
+
+
+def list_undurable_objects(context: Context, progress: JobProgress) -> list[str]:
+    """Return the transferred objects that fewer than Q members of their group hold now. They keep the old shares."""
     bitmaps = [get_member_bitmap(context, index) for index in range(context.cluster.group_count)]
     objects = progress.transfer.list_objects(progress.job.job_id) if progress.transfer else {}
     locations, quorum = context.registry.location_bitmaps, context.cluster.group.quorum
-    return all((locations.get(name, 0) & bitmaps[index]).bit_count() >= quorum for name, index in objects.items())
+    return [name for name, index in objects.items() if (locations.get(name, 0) & bitmaps[index]).bit_count() < quorum]
 
 
-def count_obsolete_objects(context: Context) -> int:
-    """Return the number of obsolete objects of which a responsive worker still has a share."""
-    registry = context.registry
-    responsive = registry.get_responsive_bitmap(list(registry.links))
-    return sum(
-        bool(registry.location_bitmaps.get(name, 0) & responsive) and is_obsolete_object(context, progress, name)
-        for job_id, progress in context.view.jobs.items()
-        for name in registry.job_objects.get(job_id, {}).keys() - progress.live_objects.keys()
-    )
+def has_durable_transfer(context: Context, progress: JobProgress) -> bool:
+    return not list_undurable_objects(context, progress)
+
+
+def find_obsolete_shares(context: Context, workers: int) -> dict[str, int]:
+    """Return, by job id, the bitmap of those `workers` that have a share of an obsolete object, unless it is empty."""
+    registry, bitmaps = context.registry, dict[str, int]()
+    for job_id, progress in context.view.jobs.items():
+        for name in registry.job_objects.get(job_id, {}).keys() - progress.live_objects.keys():
+            bitmap = registry.location_bitmaps.get(name, 0) & workers
+            if bitmap and is_obsolete_object(context, progress, name):
+                bitmaps[job_id] = bitmaps.get(job_id, 0) | bitmap
+    return bitmaps

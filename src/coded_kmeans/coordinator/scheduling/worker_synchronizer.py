@@ -9,7 +9,11 @@ from coded_kmeans.api.records import CLUSTER_SCOPE, is_record_name
 from coded_kmeans.api.result_transfers import parse_shape_number
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.masks.next_jobs import can_precede_job
-from coded_kmeans.coordinator.reconfiguration.transfers import has_durable_transfer, is_obsolete_object
+from coded_kmeans.coordinator.reconfiguration.transfers import (
+    has_durable_transfer,
+    is_abandoned_object,
+    is_obsolete_object,
+)
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
@@ -37,11 +41,12 @@ def _is_superseded(context: Context, name: str, progress: JobProgress) -> bool:
 
 
 def _list_garbage(context: Context, progress: JobProgress) -> tuple[list[str], list[str]]:
-    """Return the objects of discarded uploads, and those that the job's records release once they are durable."""
+    """Return the objects of discarded uploads and transfers, and those that the job's durable records release."""
     names = context.registry.job_objects.get(progress.job.job_id, {}).keys() - progress.live_objects.keys()
     discarded_ids = {staging.staging_id for staging in progress.stagings if staging.state == "discarded"}
     upload_names = (name for name in names if discarded_ids and parse_object_name(name)[1] in ("rows", "staging"))
     discarded_names = [name for name in upload_names if parse_staging_id(name) in discarded_ids]
+    discarded_names += [name for name in names if is_abandoned_object(context, progress, name)]
     return discarded_names, [name for name in names if _is_superseded(context, name, progress)]
 
 
