@@ -19,6 +19,7 @@ from coded_kmeans.mpc.masks.slicing import Slicing
 from coded_kmeans.planning.sizing import predict_batch_cost, predict_validation_cost
 from tests.slices.support import create_batch
 from tests.starts.support import create_reference, run_seeding
+from tests.support.memory import measure_peak_bytes
 from tests.support.protocol import ALL_FAULTS, Network
 from tests.support.tasks import TaskRunner
 
@@ -112,6 +113,11 @@ def test_copy_of_an_earlier_version_is_clamped():
     name = runner.store_shares(encode_centers(np.array([[255, 255, 255], [0, 1, 101], [7, 0, 99]]), GROUP))
     copy = runner.objects[runner.run_task(CopyTask(runner.parameters, name, None))["centers"]]
     assert runner.layout.decode_centers(copy).tolist() == [[255, 0, 100], [0, 0, 100], [7, 0, 99]]
+
+
+def test_prediction_of_a_large_validation_allocates_no_limits():
+    layout = ShareLayout(GROUP, create_parameters([1] + [255] * 1023))
+    assert measure_peak_bytes(lambda: predict_validation_cost(layout, 2**16)) < 2**26
 
 
 def test_flags_beside_amounts_save_more_in_one_pass_than_they_add_to_the_validation():

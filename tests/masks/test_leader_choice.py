@@ -18,6 +18,7 @@ from coded_kmeans.cluster.directory import initialize_cluster
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.cluster.readiness import wait_until_ready
 from coded_kmeans.lloyd.layout import ShareLayout
+from coded_kmeans.lloyd.limits import MAX_EXPECTED_ROW_COUNT
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.planning.mask_choice import Resources, prefers_leader_masks
 from coded_kmeans.planning.masks import BATCH_LIMIT_TOLERANCE, plan_masks
@@ -26,6 +27,7 @@ from coded_kmeans.planning.sizing import choose_segment_block_count
 from coded_kmeans.planning.uplinks import find_worker_rate, limit_lane_count
 from coded_kmeans.planning.workload import Workload
 from tests.masks.test_supply import count_objects
+from tests.support.memory import measure_peak_bytes
 
 MAIN_ROW_COUNT, MAIN_RATE = 600_000_000, 43.2e6
 
@@ -142,6 +144,26 @@ def test_pass_has_enough_batches_to_fill_the_uplinks(size, row_count, block_limi
     layout = ShareLayout(cluster.group, create_parameters(row_count))
     plan = plan_masks(cluster, layout, block_limit, 1024, uses_leader_masks=True)
     assert sum(plan.list_batches(layout.count_blocks(row_count)).values()) == batch_count
+
+
+def plan_job_at_ten_sites(row_count):
+    sites = tuple(Site(name=str(index), hosts=(SiteHost(f"host-{index}"),)) for index in range(10))
+    cluster = create_cluster(30, 3, sites=sites)
+    layout = ShareLayout(cluster.group, create_parameters(row_count))
+    return plan_masks(cluster, layout, 20_000, 1024, uses_leader_masks=True)
+
+
+@pytest.mark.parametrize("row_count", [1600, 20_000])
+def test_small_expected_row_count_shrinks_neither_segments_nor_batches_much(row_count):
+    plan, large_plan = plan_job_at_ten_sites(row_count), plan_job_at_ten_sites(MAIN_ROW_COUNT)
+    assert plan.segment_block_count > large_plan.segment_block_count / 2
+    assert plan.batch_block_limit > large_plan.batch_block_limit / 2
+
+
+def test_objects_of_the_largest_expected_row_count_are_counted_in_constant_memory():
+    plan = plan_job_at_ten_sites(MAX_EXPECTED_ROW_COUNT)
+    block_count = plan.layout.count_blocks(MAX_EXPECTED_ROW_COUNT)
+    assert measure_peak_bytes(lambda: plan.count_job_objects([], block_count)) < 2**20
 
 
 def place_workers_in_two_sites(directory):

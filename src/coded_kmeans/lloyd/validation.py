@@ -130,7 +130,8 @@ def _embed_limits(parameters: JobParameters, block_count: int) -> Array:
 def _find_values_above_limits(program: SliceProgram, bits: Sharing, parameters: JobParameters, count: int) -> Sharing:
     """Return is_above[1, unit] for a slice's bits[bit, unit] of the batch's `count` units, ordered by feature."""
     embed_limits = functools.partial(_embed_limits, parameters, count // parameters.feature_count)
-    limits = program.load_columns(generate_constants(program.batch, BINARY_FIELD, embed_limits), bits.shape[1])
+    all_limits = generate_constants(program.batch, BINARY_FIELD, embed_limits, (parameters.precision_bits, count))
+    limits = program.load_columns(all_limits, bits.shape[1])
     builder = CircuitBuilder(2 * len(bits))
     circuit = compile_circuit(builder, [compare_words(builder, *builder.split_inputs(len(bits)))])
     return evaluate_circuit(circuit, bits, limits)

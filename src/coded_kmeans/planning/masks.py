@@ -118,8 +118,9 @@ class LeaderMaskPlan(MaskPlan):
         return Counter({size: full_count}) + Counter([max(block_count - full_count * size, 1)])
 
     def bound_pass_objects(self, block_count: int) -> int:
-        *full_sizes, last_size = Counter(self.list_batches(block_count)).elements()
-        return len(full_sizes) * self.count_batch_objects(self.batch_block_limit) + self.count_batch_objects(last_size)
+        batches = self.list_batches(block_count)
+        full_count, last_size = sum(batches.values()) - 1, list(batches)[-1]
+        return full_count * self.count_batch_objects(self.batch_block_limit) + self.count_batch_objects(last_size)
 
     def count_attempt_objects(self) -> int:
         return 1
@@ -177,7 +178,10 @@ def _plan_leader_masks(plan: MaskPlan, block_count: int) -> MaskPlan | None:
 
 
 def _limit_leader_batches(cluster: ClusterConfig, layout: ShareLayout, block_count: int, block_limit: int) -> int:
-    """Return a size such that the batches that give each site RUNS_PER_SITE runs fit the memory and the pass."""
+    """Return a size such that the batches that give each site RUNS_PER_SITE runs fit the memory and the pass.
+
+    The job may get more than `block_count` blocks, so a small pass shrinks no batch below an efficient size.
+    """
     slice_count = count_leader_slices(layout.group)
     batch_count = -(-RUNS_PER_SITE * len(cluster.sites) // (cluster.group_count * slice_count))
     if (batch_count := min(batch_count, MAXIMUM_CONCURRENT_BATCH_COUNT)) <= 1:
@@ -185,7 +189,7 @@ def _limit_leader_batches(cluster: ClusterConfig, layout: ShareLayout, block_cou
     least_units = max(slice_count * MINIMUM_LEADER_SLICE_UNITS, MINIMUM_LEADER_BATCH_UNITS)
     least_limit = least_units // (layout.parameters.cluster_count - 1)
     padded_count = block_count + block_count // SEGMENTS_PER_LEADER_BATCH
-    shared_count = min(block_limit * BATCHES_IN_FLIGHT, padded_count)
+    shared_count = min(block_limit * BATCHES_IN_FLIGHT, max(padded_count, least_limit))
     return min(-(-shared_count // max(min(batch_count, round(shared_count / least_limit)), 1)), block_limit)
 
 

@@ -40,22 +40,26 @@ def sample_challenge(program: Program, field: Field, *shape: int, is_bit: bool =
     return output
 
 
-def generate_constants(program: Program, field: Field, generate: Callable[[], Array]) -> Sharing:
+def generate_constants(
+    program: Program, field: Field, generate: Callable[[], Array], shape: tuple[int, ...] | None = None
+) -> Sharing:
     """Return polynomials of degree 0 with the public values of `generate`.
 
+    Pass their `shape` if it grows with the rows: a coordinator builds programs of any size to predict their cost.
     The executor calls it twice and compares. A flipped bit in a stored factor would put a share into a syndrome (leak).
     """
 
     async def run(_session: Session, _step: Step) -> list[Array | None]:
         return [np.asarray(generate(), field.dtype)]
 
-    program.add_operation(run, [], [output := Sharing(program, field, 0, generate().shape)], kind="function")
+    output = Sharing(program, field, 0, generate().shape if shape is None else shape)
+    program.add_operation(run, [], [output], kind="function")
     return output
 
 
 def encode_constant(program: Program, field: Field, value: int, *shape: int) -> Sharing:
     """Return polynomials of degree 0 that have the public `value` in every slot."""
-    return generate_constants(program, field, lambda: np.full(shape, value, field.dtype))
+    return generate_constants(program, field, lambda: np.full(shape, value, field.dtype), shape)
 
 
 def encode_public(program: Program, field: Field, slots: Array) -> Sharing:
