@@ -238,6 +238,16 @@ def test_disk_check_counts_a_failed_job_only_if_it_has_enough_holders():
         allocate_segments(create_context([job, sealable], free_bytes), job, "b", row_count)
 
 
+def test_disk_check_counts_an_upload_of_the_same_transaction():
+    job = create_wide_progress("0", 0)
+    context = create_context([job], 150 * job.layout.get_format("totals").byte_count)
+    upload = BeginUpload("0", "rows", 100 * BLOCK_ROW_COUNT, "")
+    segments = allocate_segments(context, job, "a", upload.row_count)
+    staging = Staging(staging_id="0", holder="a", upload=upload, version=0, created_revision=1, segments=segments)
+    with pytest.raises(RefusedError, match="MiB for earlier uploads"):
+        allocate_segments(context, dataclasses.replace(job, stagings=(staging,)), "b", upload.row_count)
+
+
 def test_disk_check_counts_the_validating_upload_of_a_cancelled_closed_job():
     row_count = 100 * BLOCK_ROW_COUNT
     upload, segments = BeginUpload("1", "rows", row_count, ""), ((0, BLOCK_ROW_COUNT),) * 100

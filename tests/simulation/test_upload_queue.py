@@ -2,10 +2,12 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 
 from coded_kmeans.coordinator.handlers.uploads import UploadService
 from coded_kmeans.errors import UnavailableError
+from tests.simulation.metadata import SimulatedStore
 from tests.simulation.recovery import CLIENT_TIMEOUT_SECONDS, ROWS, start_recovery_cluster
 
 UPLOAD_COUNT, TURN_SECONDS = 6, 0.3 * CLIENT_TIMEOUT_SECONDS
@@ -40,3 +42,47 @@ def test_upload_outlasts_a_queue_that_advances(monkeypatch, method_name):
 def test_upload_times_out_in_a_queue_whose_turns_fail(monkeypatch):
     tasks, row_count = run_uploads(monkeypatch, "_submit_segments", has_error=True)
     assert all("did not complete within" in str(task.exception()) for task in tasks) and not row_count
+
+
+@pytest.fixture
+def slow_store(monkeypatch):
+    """A read takes one round trip of 30 ms, and a transaction three."""
+
+    async def execute_slowly(store, operation, *arguments, execute=SimulatedStore._execute):
+        await asyncio.sleep(0.09 if operation == store._database.transact else 0.03)
+        return await execute(store, operation, *arguments)
+
+    monkeypatch.setattr(SimulatedStore, "_execute", execute_slowly)
+
+
+def upload_concurrently(cluster, job_id, sources):
+    """Return the tasks of the (holder, rows) pairs once all have ended, and the seconds that they took."""
+    start_time = cluster.scheduler.now
+    tasks = [
+        cluster.start_call(holder, "upload", job_id, rows, name=f"{start_time}-{index}")
+        for index, (holder, rows) in enumerate(sources)
+    ]
+    cluster.run_until(lambda: all(task.done() for task in tasks))
+    return tasks, cluster.scheduler.now - start_time
+
+
+def test_40_concurrent_uploads_take_at_most_three_times_as_long_as_one(slow_store):
+    with start_recovery_cluster(coordinator_count=3) as cluster:
+        job_id = cluster.create_job("abc")
+        sources = [("abc"[seed % 3], np.random.default_rng(seed).integers(256, size=(50, 2))) for seed in range(41)]
+        _, single_seconds = upload_concurrently(cluster, job_id, sources[:1])
+        tasks, seconds = upload_concurrently(cluster, job_id, sources[1:])
+        assert [task.result().row_count for task in tasks] == [50] * 40 and seconds <= 3 * single_seconds
+        cluster.restart_coordinators(cluster.empty_store)
+        cluster.advance_time(10)
+        assert len(cluster.get_status(job_id).uploads) == 44
+        actions = [each.action for each in cluster.call("admin", "list_audit_entries", job_id=job_id)]
+        assert actions.count("upload") == 44
+
+
+def test_only_one_of_several_concurrent_uploads_of_the_same_rows_is_saved(slow_store):
+    with start_recovery_cluster() as cluster:
+        job_id = cluster.create_job("a")
+        tasks, _ = upload_concurrently(cluster, job_id, [("c", ROWS["c"])] + [("b", ROWS["b"])] * 8)
+        assert sum("has the same rows" in str(task.exception()) for task in tasks) == 7
+        cluster.finish_job(job_id, "abc")

@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Sequence
 
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.api.records import JobRecord, Manifest, list_group_segments
+from coded_kmeans.api.records import JobRecord, Manifest, describe_excess_batches, list_group_segments
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.release import choose_release_rule
 from coded_kmeans.planning.masks import plan_job_masks
@@ -26,26 +26,34 @@ def _split_batch(layout: ShareLayout, segments: Sequence[tuple[str, int]], memor
 
 
 def plan_batches(cluster: ClusterConfig, job: JobRecord, manifests: Sequence[Manifest]) -> tuple[tuple[int, ...], ...]:
-    """Return `JobRecord.batch_sizes`. The counts by holder at most double the memory of a full batch."""
+    """Return `JobRecord.batch_sizes`. The counts by holder at most double the memory of a full batch.
+
+    If a commit could not name that many batches, they get the sizes without masks, and then are not split either.
+    The admission of uploads bounds the number of those.
+    """
     layout, holder_count = job.get_layout(cluster), len({manifest.holder for manifest in manifests})
     rule = choose_release_rule(job.parameters, holder_count, job.parameters.iteration_count)
     memory_bytes = choose_task_memory_bytes(cluster.worker_memory_budget_bytes)
     plan = plan_job_masks(cluster, job)
 
-    def plan_group(group_index: int) -> tuple[int, ...]:
+    def plan_group(group_index: int, is_tuned: bool, is_split: bool) -> tuple[int, ...]:
         segments = [
             (manifest.holder, layout.count_blocks(segment.row_count))
             for manifest in manifests
             for segment in list_group_segments([manifest], group_index)
         ]
         block_counts = [block_count for _, block_count in segments]
-        if plan:
+        if plan and is_tuned:
             sizes = plan.choose_batch_sizes(block_counts)
         else:
-            sizes = choose_batch_sizes(block_counts, job.batch_block_limit, job.lane_count)
-        if not rule.holder_count:
+            sizes = choose_batch_sizes(block_counts, job.batch_block_limit, job.lane_count if is_tuned else 0)
+        if not (rule.holder_count and is_split):
             return sizes
         ranges = itertools.pairwise(itertools.accumulate(sizes, initial=0))
         return tuple(size for start, end in ranges for size in _split_batch(layout, segments[start:end], memory_bytes))
 
-    return tuple(map(plan_group, range(cluster.group_count)))
+    for is_tuned, is_split in (True, True), (False, True), (False, False):
+        batch_sizes = tuple(plan_group(index, is_tuned, is_split) for index in range(cluster.group_count))
+        if not describe_excess_batches(sum(map(len, batch_sizes))):
+            break
+    return batch_sizes

@@ -48,18 +48,28 @@ def check_exclusivity(progress: JobProgress, holder: str, upload: BeginUpload) -
             )
 
 
+def _bound_batch_count(progress: JobProgress, row_count: int, upload_count: int) -> int:
+    """Return an upper bound for the largest batches of `plan_batches`. Each upload pads a block, each group a batch."""
+    job, layout = progress.job, progress.layout
+    block_count, segment_block_count = (
+        layout.count_blocks(row_count) + upload_count - 1,
+        layout.count_blocks(job.segment_row_count),
+    )
+    return count_batches(block_count, segment_block_count, job.batch_block_limit) + progress.cluster.group_count - 1
+
+
 def check_admission(progress: JobProgress, holder: str, upload: BeginUpload) -> None:
     """Compare `upload` with the job's other uploads. One that is being validated counts as if it were valid."""
     check_minimums(progress, holder, upload)
     job, name = progress.job, upload.name
-    stagings = [each for each in progress.active_stagings if (each.holder, each.upload.name) != (holder, name)]
+    stagings = [each for each in progress.retained_stagings if (each.holder, each.upload.name) != (holder, name)]
     validating = [each for each in stagings if each.state == "validating"]
     lost = progress.find_manifest(holder, name)
     row_count = job.row_count + upload.row_count + sum(each.upload.row_count for each in validating)
     row_count -= lost.row_count if lost else 0
     check_job_limits(job.parameters, progress.layout.group, row_count)
-    block_count, segment_block_count = map(progress.layout.count_blocks, (row_count, job.segment_row_count))
-    if reason := describe_excess_batches(count_batches(block_count, segment_block_count, job.batch_block_limit)):
+    upload_count = len(progress.manifests) + len(validating) + (not lost)
+    if reason := describe_excess_batches(_bound_batch_count(progress, row_count, upload_count)):
         raise InvalidInputError(f"upload {name!r}: {reason}")
     if upload.row_count > (row_limit := MAXIMUM_UPLOAD_SEGMENTS * job.segment_row_count):
         raise InvalidInputError(f"one upload to this job is limited to {row_limit} rows; split it into several")
@@ -101,11 +111,11 @@ def _check_comparable(upload: BeginUpload, others: Iterable[Manifest | BeginUplo
             )
 
 
-def _count_held_bytes(context: Context, holder: str, group_index: int) -> int:
+def _count_held_bytes(jobs: Iterable[JobProgress], holder: str, group_index: int) -> int:
     """Return the size of one worker's shares of the holder's rows in all jobs, the unfinished uploads included."""
     return sum(
         progress.layout.count_segment_bytes(progress.row_counts[holder, group_index])
-        for progress in context.view.jobs.values()
+        for progress in jobs
         if progress.job.state != "succeeded"
     )
 
@@ -130,6 +140,7 @@ def allocate_segments(
     Afterwards the holder's rows occupy no more disk than remains free, so every other holder still finds space.
     """
     layout, segment_row_count = progress.layout, progress.job.segment_row_count
+    jobs = list((context.view.jobs | {progress.job.job_id: progress}).values())  # It may be ahead of the view.
     loads = [0] * context.cluster.group_count
     for (_, group_index), count in progress.row_counts.items():
         loads[group_index] += count
@@ -139,7 +150,7 @@ def allocate_segments(
         loads[segments[-1][0]] += segments[-1][1]
     for group_index, (load, previous_load) in enumerate(zip(loads, previous_loads, strict=True)):
         if added_count := load - previous_load:
-            held_bytes = _count_held_bytes(context, holder, group_index) + layout.count_segment_bytes(added_count)
+            held_bytes = _count_held_bytes(jobs, holder, group_index) + layout.count_segment_bytes(added_count)
             added_bytes = _count_added_bytes(progress, holder, name, group_index, added_count)
-            check_free_disk(context, group_index, added_bytes, held_bytes, holder)
+            check_free_disk(context, group_index, added_bytes, held_bytes, holder, jobs)
     return tuple(segments)

@@ -4,6 +4,7 @@ Each request decides on one revision of the job, and its transaction is conditio
 """
 
 import asyncio
+import functools
 import itertools
 import secrets
 from collections.abc import Sequence
@@ -28,12 +29,11 @@ from coded_kmeans.coordinator.handlers.admission import (
     check_exclusivity,
     check_minimums,
 )
-from coded_kmeans.coordinator.handlers.upload_queue import UploadQueue
+from coded_kmeans.coordinator.handlers.upload_queue import StagingChange, UploadQueue
 from coded_kmeans.coordinator.maintenance.losses import find_lost_objects
 from coded_kmeans.coordinator.maintenance.validation import list_blocked_validations, plan_validations
 from coded_kmeans.coordinator.state.lifecycle import (
     check_before_cutoff,
-    end_stagings,
     get_viewed_progress,
     read_progress,
 )
@@ -54,7 +54,7 @@ RETAINED_TOMBSTONE_COUNT = 16
 
 class UploadService:
     def __init__(self, context: Context) -> None:
-        self._context, self._queue = context, UploadQueue(context.view)
+        self._context, self._queue = context, UploadQueue(context)
 
     async def begin_upload(self, holder: str, upload: BeginUpload) -> UploadReceipt | UploadPlan:
         context, is_resumed = self._context, True
@@ -74,14 +74,9 @@ class UploadService:
                 if not progress.job.accepts_uploads or await fence.block_earlier_requests():
                     return _create_receipt(manifest)
                 continue
-            async with self._queue.take_turn():
-                while fence == await read_job_fence(context, upload.job_id, upload.revision, holder, upload.name):
-                    progress = await read_progress(context, upload.job_id)
-                    if _find_upload(progress, holder, upload) != (manifest, None):
-                        break
-                    is_resumed = False
-                    if await self._create_staging(progress, holder, upload, fence):
-                        break
+            is_resumed = False
+            create_staging = functools.partial(self._create_staging, holder, upload, manifest, fence)
+            await self._queue.write_change(upload.job_id, (holder, upload), create_staging)
 
     async def _is_lost(self, progress: JobProgress, manifest: Manifest) -> bool:
         """Return whether the upload must be stored again. Raise CodedKMeansError if it is too late for that."""
@@ -111,15 +106,18 @@ class UploadService:
                 )
 
     async def _create_staging(
-        self, progress: JobProgress, holder: str, upload: BeginUpload, fence: RequestFence
-    ) -> bool:
+        self, holder: str, upload: BeginUpload, lost: Manifest | None, fence: RequestFence, progress: JobProgress
+    ) -> StagingChange:
+        """Begin `upload`, unless it has a staging by now, or another manifest than `lost`."""
         context, job = self._context, progress.job
+        if _find_upload(progress, holder, upload) != (lost, None):
+            return StagingChange()
         _check_open(job, upload)
         check_before_cutoff(context, job)
         check_admission(progress, holder, upload)
         check_exclusivity(progress, holder, upload)
         used_ids = job.withdrawn_ids
-        if lost := progress.find_manifest(holder, upload.name):
+        if lost:
             used_ids.add(lost.upload_id)
         staging = Staging(
             staging_id=secrets.token_hex(STAGING_ID_LENGTH // 2),
@@ -133,9 +131,7 @@ class UploadService:
         records: dict[str, object | None] = {each.format_key(): None for each in tombstones[:-RETAINED_TOMBSTONE_COUNT]}
         replaced = progress.find_staging(holder, upload.name)
         records |= {staging.format_key(): staging, **(discard_staging(replaced) if replaced else {})}
-        return await end_stagings(
-            context, progress, job, [replaced] if replaced else [], records | fence.create_records(), fence.conditions
-        )
+        return StagingChange(records | fence.create_records(), fence.conditions)
 
     def _create_plan(self, progress: JobProgress, staging: Staging, is_resumed: bool) -> UploadPlan:
         """Include the encodings that are being validated, or else those that a quorum holds."""
@@ -168,9 +164,8 @@ class UploadService:
             seen_count = context.view.changed.count
             _check_verdict(progress, holder, request)
             if staging := _find_timely_staging(progress, holder, upload):
-                async with self._queue.take_turn():
-                    while not await self._submit_timely_staging(staging):
-                        pass
+                submit_staging = functools.partial(self._submit_timely_staging, staging)
+                await self._queue.write_change(upload.job_id, (holder, request), submit_staging)
                 progress = await read_progress(context, upload.job_id)
                 continue
             manifest, staging = _find_upload(progress, holder, upload)
@@ -186,9 +181,8 @@ class UploadService:
             if indexes := self._list_new_segments(progress, staging, encodings):
                 if missing := await self._find_missing_segments(progress, staging, encodings, indexes):
                     return MissingSegments(missing)
-                async with self._queue.take_turn():
-                    while not await self._submit_segments(staging, encodings, indexes):
-                        pass
+                submit_segments = functools.partial(self._submit_segments, staging, encodings, indexes)
+                await self._queue.write_change(upload.job_id, (holder, request), submit_segments)
                 progress = await read_progress(context, upload.job_id)
             elif loop.time() < deadline:
                 await context.view.changed.wait(deadline - loop.time(), seen_count)
@@ -226,41 +220,34 @@ class UploadService:
         minimum_count = progress.layout.group.degree + 1 + context.cluster.fault_threshold
         return tuple(indexes[each] for each in await find_missing_objects(context, objects, minimum_count))
 
-    async def _submit_segments(self, staging: Staging, encodings: Sequence[Encoding], indexes: list[int]) -> bool:
-        """Validate the segments `indexes`, unless `staging` has changed. Return False after a conflict."""
-        context, submitted = self._context, set(indexes)
-        progress = await read_progress(context, staging.upload.job_id)
+    async def _submit_segments(
+        self, staging: Staging, encodings: Sequence[Encoding], indexes: list[int], progress: JobProgress
+    ) -> StagingChange:
+        """Validate the segments `indexes`, unless `staging` has changed."""
         if staging not in progress.active_stagings or not progress.job.accepts_uploads:
-            return True
+            return StagingChange()
         if await self._find_missing_segments(progress, staging, encodings, indexes):  # It may have waited for its turn.
-            return True
-        check_before_cutoff(context, progress.job)
-        encoding_ids = tuple(
-            each.encoding_id if index in submitted else staging.encoding_ids[index]
-            for index, each in enumerate(encodings)
-        )
-        return await self._start_validation(progress, replace(staging, encoding_ids=encoding_ids), indexes)
+            return StagingChange()
+        check_before_cutoff(self._context, progress.job)
+        encoding_ids = dict(enumerate(staging.encoding_ids)) | {each: encodings[each].encoding_id for each in indexes}
+        staging = replace(staging, encoding_ids=tuple(encoding_ids.values()))
+        return await self._start_validation(progress, staging, indexes)
 
-    async def _submit_timely_staging(self, staging: Staging) -> bool:
+    async def _submit_timely_staging(self, staging: Staging, progress: JobProgress) -> StagingChange:
         """As `_submit_segments`, for the encodings that the cutoff has recorded. Those of the request do not count."""
-        progress = await read_progress(self._context, staging.upload.job_id)
         if staging not in progress.retained_stagings:
-            return True
+            return StagingChange()
         return await self._start_validation(progress, staging, range(len(staging.segments)))
 
-    async def _start_validation(self, progress: JobProgress, staging: Staging, indexes: Sequence[int]) -> bool:
-        context, submitted = self._context, set(indexes)
+    async def _start_validation(self, progress: JobProgress, staging: Staging, indexes: Sequence[int]) -> StagingChange:
         if staging.state == "storing":
             try:
                 check_admission(progress, staging.holder, staging.upload)
-            except InvalidInputError:
-                if await end_stagings(context, progress, progress.job, [staging], discard_staging(staging)):
-                    raise
-                return False
-        staging = replace(staging, state="validating")
+            except InvalidInputError as error:
+                return StagingChange(discard_staging(staging), error=error)
+        submitted, added = set(indexes), await plan_validations(self._context, progress, staging, indexes)
         kept = [each for each in staging.validations if each.segment_indexes[0] not in submitted]
-        staging = replace(staging, validations=(*kept, *await plan_validations(context, progress, staging, indexes)))
-        return await context.catalog.write_job(progress.job, progress.revision, {staging.format_key(): staging})
+        return StagingChange({staging.format_key(): replace(staging, state="validating", validations=(*kept, *added))})
 
     async def is_seal_pending(self, job_id: str, excused_holders: Sequence[str]) -> bool:
         """Return whether, after a short wait, only the verdicts on complete uploads keep the job from being sealed.

@@ -12,7 +12,7 @@ from coded_kmeans.api.objects import format_object_name, parse_object_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.maintenance.losses import find_lost_objects, find_unreachable_results, record_lost_objects
 from coded_kmeans.coordinator.maintenance.totals import ObsoleteTotals, UnrecordedTotals
-from coded_kmeans.coordinator.maintenance.validation import acknowledge_upload
+from coded_kmeans.coordinator.maintenance.validation import acknowledge_uploads
 from coded_kmeans.coordinator.reconfiguration.publication import has_current_shape
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state import lifecycle
@@ -67,9 +67,7 @@ class JobMaintenance:
             )
 
     async def _advance_open_job(self, progress: JobProgress) -> None:
-        for staging in progress.validating_stagings:
-            if await acknowledge_upload(self._context, progress, staging):
-                return
+        await acknowledge_uploads(self._context, progress)
         if progress.job.is_closed and not progress.awaited_stagings:
             await lifecycle.seal_closed_job(self._context, progress)
 

@@ -7,12 +7,18 @@ from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.records import Manifest, Withdrawal, format_manifest_name
+from coded_kmeans.api.records import JobRecord, Manifest, Withdrawal, format_manifest_name
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.tasks import ValidateTask
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.state.audit import create_entry, create_version_entry
-from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, REVOCATION_PREFIX, TaskKey, format_manifest_key
+from coded_kmeans.coordinator.state.audit import Records, create_entry, create_version_entry
+from coded_kmeans.coordinator.state.catalog import (
+    PLACEMENT_KEY,
+    REVOCATION_PREFIX,
+    TRANSACTION_SIZE,
+    TaskKey,
+    format_manifest_key,
+)
 from coded_kmeans.coordinator.state.lifecycle import end_stagings
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.results import get_member_bitmap, get_writable_bitmap
@@ -20,6 +26,9 @@ from coded_kmeans.coordinator.state.uploads.staging import Staging, Validation, 
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from coded_kmeans.planning.sizing import choose_validation_block_limit
+
+ACKNOWLEDGED_UPLOAD_COUNT, ACKNOWLEDGED_SEGMENT_COUNT = TRANSACTION_SIZE // 4, 2048
+"""A transaction takes no further upload once it has reached either. Each upload needs up to four keys."""
 
 
 def _create_validation(segment_indexes: Sequence[int], slot_fraction: float) -> Validation:
@@ -108,28 +117,17 @@ def _is_on_quorum(context: Context, segment: Segment) -> bool:
     return (locations & members).bit_count() >= context.cluster.group.quorum
 
 
-async def acknowledge_upload(context: Context, progress: JobProgress, staging: Staging) -> bool:
-    """Replace `staging` by a manifest if Q workers hold each validated segment. Return whether a write was attempted.
-
-    The upload of a removed holder is discarded.
-    """
-    holder = Identity("holder", staging.holder)
-    revocation_id = compute_identity_revocation_id(holder)
-    if revocation_id in context.view.revocation_ids:
-        await end_stagings(context, progress, progress.job, [staging], discard_staging(staging))
-        return True
-    if not all(validation.number in progress.finished_validations for validation in staging.validations):
-        return False
-    job, upload, segments = progress.job, staging.upload, staging.list_validated_segments(progress.layout)
-    placement, placement_revision = await context.catalog.read_placement(context.cluster)
-    if placement != context.view.placement or not all(_is_on_quorum(context, segment) for segment in segments):
-        return False
+def _add_manifest(
+    context: Context, progress: JobProgress, job: JobRecord, staging: Staging
+) -> tuple[JobRecord, Records]:
+    """Return `job` with the upload of `staging`, and the other writes of that acknowledgement."""
+    upload, previous_job = staging.upload, job
     manifest = Manifest(
         holder=staging.holder,
         name=upload.name,
         sequence=job.upload_count,
         fingerprint=upload.fingerprint,
-        segments=segments,
+        segments=staging.list_validated_segments(progress.layout),
         version=staging.version,
         column_digest=upload.column_digest,
         content_digest=upload.content_digest,
@@ -144,8 +142,37 @@ async def acknowledge_upload(context: Context, progress: JobProgress, staging: S
         job = job.add_withdrawal(Withdrawal.create(lost, is_superseded=True))
     records = {staging.format_key(): None, format_manifest_key(job.job_id, staging.holder, upload.name): manifest}
     subject = format_manifest_name(job.job_id, manifest)
+    holder = Identity("holder", staging.holder)
     entry = create_entry(context, holder, "upload", job.job_id, subject, name=upload.name, row_count=upload.row_count)
-    entry |= create_version_entry(context, progress.job, job)
-    fence = {PLACEMENT_KEY: placement_revision, REVOCATION_PREFIX + revocation_id: 0}
-    await end_stagings(context, progress, job, [staging], {**records, **entry}, fence)
-    return True
+    return job, {**records, **entry, **create_version_entry(context, previous_job, job)}
+
+
+def _compute_revocation_id(staging: Staging) -> str:
+    return compute_identity_revocation_id(Identity("holder", staging.holder))
+
+
+async def acknowledge_uploads(context: Context, progress: JobProgress) -> None:
+    """In one transaction, replace the stagings whose validated segments Q workers each hold by their manifests.
+
+    The upload of a removed holder is discarded.
+    """
+    stagings, finished = progress.validating_stagings, progress.finished_validations
+    if removed := next(
+        (each for each in stagings if _compute_revocation_id(each) in context.view.revocation_ids), None
+    ):
+        await end_stagings(context, progress, progress.job, [removed], discard_staging(removed))
+        return
+    if not (stagings := [each for each in stagings if finished.issuperset(one.number for one in each.validations)]):
+        return
+    placement, placement_revision = await context.catalog.read_placement(context.cluster)
+    job, records, acknowledged, segment_count = progress.job, Records(), list[Staging](), 0
+    for staging in stagings if placement == context.view.placement else ():
+        if len(acknowledged) == ACKNOWLEDGED_UPLOAD_COUNT or segment_count >= ACKNOWLEDGED_SEGMENT_COUNT:
+            break
+        if all(_is_on_quorum(context, each) for each in staging.list_validated_segments(progress.layout)):
+            job, added_records = _add_manifest(context, progress, job, staging)
+            records, segment_count = records | added_records, segment_count + len(staging.segments)
+            acknowledged.append(staging)
+    if acknowledged:
+        fence = {REVOCATION_PREFIX + _compute_revocation_id(each): 0 for each in acknowledged}
+        await end_stagings(context, progress, job, acknowledged, records, fence | {PLACEMENT_KEY: placement_revision})

@@ -101,7 +101,7 @@ async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
     if participants.excluded_holders:
         return closed_job
     batch_sizes = plan_batches(context.cluster, job, manifests)
-    if reason := describe_excess_batches(sum(map(len, batch_sizes))):  # Admission omits padding and split batches.
+    if reason := describe_excess_batches(sum(map(len, batch_sizes))):  # An earlier release may have admitted these.
         return _change_state(job, "failed", reason=reason, ended_at=now)
     ranges = await _list_finished_ranges(context, job, manifests)
     return replace(job, state="running", batch_sizes=batch_sizes, speculative_ranges=ranges, sealed_at=now)

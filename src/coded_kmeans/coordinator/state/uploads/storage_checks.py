@@ -63,21 +63,21 @@ def _can_store_results(records: JobRecords) -> bool:
     return job.state != "succeeded"
 
 
-def _count_admitted_bytes(context: Context, group_index: int) -> int:
+def _count_admitted_bytes(jobs: Iterable[JobRecords], group_index: int) -> int:
     """Return what each worker has yet to store for the admitted uploads."""
     return sum(
         count_pending_result_bytes(each, group_index)
         + each.layout.count_segment_bytes(_count_unvalidated_rows(each, group_index))
-        for each in context.view.jobs.values()
+        for each in jobs
         if _can_store_results(each)
     )
 
 
-def _count_unsent_bytes(context: Context, group_index: int, omitted_holder: str) -> int:
+def _count_unsent_bytes(context: Context, jobs: Iterable[JobRecords], group_index: int, omitted_holder: str) -> int:
     """Return the size of the staged shares that other holders have yet to send. They coexist with validated ones."""
     sizes = {
         staging.staging_id: each.layout.count_segment_bytes(count_staged_rows([staging], group_index))
-        for each in context.view.jobs.values()
+        for each in jobs
         for staging in each.active_stagings
         if each.job.accepts_uploads and staging.state == "storing" and staging.holder != omitted_holder
     }
@@ -89,13 +89,20 @@ def _count_unsent_bytes(context: Context, group_index: int, omitted_holder: str)
 
 
 def check_free_disk(
-    context: Context, group_index: int, added_bytes: int, held_bytes: int = 0, holder: str = ""
+    context: Context,
+    group_index: int,
+    added_bytes: int,
+    held_bytes: int = 0,
+    holder: str = "",
+    jobs: Sequence[JobRecords] = (),
 ) -> None:
     """Refuse `added_bytes` if more than S workers are known to lack the space beside that of the admitted uploads.
 
     `held_bytes` is the size of all rows of `holder`. As much must remain free, and it covers the staged copy.
+    `jobs` are by default those of the view.
     """
-    admitted_bytes = _count_admitted_bytes(context, group_index) + _count_unsent_bytes(context, group_index, holder)
+    jobs = jobs or list(context.view.jobs.values())
+    admitted_bytes = _count_admitted_bytes(jobs, group_index) + _count_unsent_bytes(context, jobs, group_index, holder)
     byte_count = added_bytes + admitted_bytes + held_bytes + RESERVED_DISK_BYTES
     links = [context.registry.links.get(index) for index in context.get_members(group_index)]
     full_workers = [link.index for link in links if link and link.heartbeat.free_bytes < byte_count]
