@@ -48,6 +48,23 @@ Only the coordinator that tried the repair can therefore report such an object a
 
 Adding checksums at the upgrade was rejected: a worker would compute one for a wrong share too.
 
+### A second attempt to keep their durability
+
+Such an object on only Q workers does not survive S lost disks. I tried a repair from D + 1 as the last resort, once every other member has reported that it lacks the object,
+to be followed by a check of the rows' range. The simulation ran that repair in a group of 4, with one bit of one of the two remaining shares flipped. The row's value was 217.
+
+| Flipped bit | Value that the two shares encode | Job |
+|---|---|---|
+| None | 217 | Exact |
+| 3, 4, 6 | 233, 249, 89 | Succeeded with a wrong result |
+| 5, 7 | 281, 473 | The same, but a check of the range would refuse these |
+
+So the repair restores the durability, and the second row rules it out: those shares are also the right ones of another valid upload. The holder's commitment cannot tell
+the two apart, because its salts were deleted with the staged objects. Any rule that repairs the intact upload therefore also repairs the wrong one. A loss is reported, and
+an open job's holder can repeat the upload, so the loss stays. `tests/known_issues/test_unchecked_shares.py` asserts the promise, and is expected to fail.
+
+Adding checksums after a check by all Q holders would protect only the objects whose disks are lost later than that check. It was not built: while the missing worker runs, a repair already gives such an object its further share.
+
 ## Cost
 
 40 bytes per object, in small groups only. One checksum of 16 MiB took 5.2 ms of CPU time in F_p and 4.4 ms in GF(2**8), as the mean of 20 on an overloaded machine.

@@ -8,7 +8,7 @@ from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.errors import RefusedError
 from tests.simulation.recovery import start_recovery_cluster
 from tests.simulation.test_linear_checksums import get_row_shares
-from tests.simulation.test_small_groups import create_job_with_wrong_share, remove_linear_checksums
+from tests.simulation.test_small_groups import create_job_with_wrong_share, flip_stored_bit, remove_linear_checksums
 
 
 @pytest.fixture(autouse=True)
@@ -54,13 +54,19 @@ def test_job_waits_for_a_further_sender_and_suspects_no_worker():
         cluster.assert_result(job_id, "a")
 
 
-def test_upload_is_lost_only_once_no_further_sender_can_return():
+def replace_stopped_disk(cluster):
+    cluster.disks[0].wipe()
+    cluster.workers[0].start()
+    cluster.advance_time(5)
+
+
+def test_upload_with_a_wrong_share_among_its_last_is_lost_only_once_no_further_sender_can_return():
+    """The last two shares encode other rows that are valid too."""
     with start_recovery_cluster(group_size=4) as cluster:
         job_id = create_job_on_two_running_workers(cluster)
+        flip_stored_bit(cluster, 1, "/rows-")
         assert cluster.get_status(job_id).reason is None
-        cluster.disks[0].wipe()
-        cluster.workers[0].start()
-        cluster.advance_time(5)
+        replace_stopped_disk(cluster)
         assert "lost" in cluster.get_status(job_id).reason
         assert cluster.count_copies("/rows-") == 2
         cluster.upload_rows(job_id, "a")
