@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 import random
 import secrets
 import time
@@ -65,7 +66,7 @@ from coded_kmeans.worker.shares import ShareStore
 
 INVENTORY_CHUNK_SIZE = 10_000
 MAXIMUM_BACKLOG_BYTES = 64 * 2**20
-"""A connection to a coordinator that has stopped reading is closed at this backlog."""
+"""A connection to a coordinator that has stopped reading is closed at this backlog beyond the first inventory."""
 MAXIMUM_RECONNECT_SECONDS = 1.0
 PROBE_SECONDS = 5.0
 
@@ -80,6 +81,8 @@ class _CoordinatorLink:
     digest_message_count: int = 0
     adopted_incarnation: bytes | None = None
     """That of the plans in JoinAttempt messages."""
+    backlog_limit: float = math.inf
+    """There is none until the first inventory is queued, which grows with the retained jobs."""
 
     def has_incarnation(self, incarnation: bytes) -> bool:
         return incarnation in (self.incarnation, self.adopted_incarnation)
@@ -87,7 +90,7 @@ class _CoordinatorLink:
     def send(self, message: WorkerMessage, payload: Buffer = b"") -> None:
         self.digest_message_count += isinstance(message, RecordDigests)
         self.connection.send(msgspec.msgpack.encode(message), payload)
-        if self.connection.queued_bytes > MAXIMUM_BACKLOG_BYTES:
+        if self.connection.queued_bytes > self.backlog_limit:
             self.connection.close()
 
 
@@ -337,6 +340,7 @@ class Worker:
         digests = [each for scope_digests in self._records.digests.values() for each in scope_digests.items()]
         for start in range(0, len(digests), INVENTORY_CHUNK_SIZE):
             link.send(RecordDigests(dict(digests[start : start + INVENTORY_CHUNK_SIZE])))
+        link.backlog_limit = link.connection.queued_bytes + MAXIMUM_BACKLOG_BYTES
         self._links.append(link)
         try:
             while not link.connection.is_closed:

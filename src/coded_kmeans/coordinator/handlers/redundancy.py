@@ -1,9 +1,9 @@
 """Checks that a group can lose the shares of one of its members."""
 
-from collections.abc import Iterator
+import functools
+from collections.abc import Callable, Iterator
 
 from coded_kmeans.api.control import HUNG_MESSAGE
-from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.maintenance.losses import count_required_shares, count_retained_shares
 from coded_kmeans.coordinator.state.catalog import CREATION_KEY, JOB_PREFIX, TRANSACTION_SIZE, VERSION_KEY, Placement
@@ -15,15 +15,22 @@ from coded_kmeans.mpc.runtime.messages import build_bitmap, iterate_bitmap
 LISTED_JOB_COUNT = 20
 
 
-def _iterate_confirmed_objects(context: Context, group_index: int) -> Iterator[tuple[str, LiveObject]]:
-    """Yield the name and the description of each input and committed result."""
+def _iterate_confirmed_objects(
+    context: Context, group_index: int, may_be_at_risk: Callable[[int, int], bool]
+) -> Iterator[tuple[str, LiveObject]]:
+    """Yield the name and the description of inputs and committed results.
+
+    It omits each job for which `may_be_at_risk` is false with all its objects' locations and its surplus count.
+    """
+    locations = context.registry.location_bitmaps
     for progress in context.view.stored_jobs.values():
-        names = set(progress.list_irreplaceable_inputs())
-        for commit in progress.retained_commits:
-            names.update(commit.object_names)
-        for name, live_object in progress.live_objects.items():
-            if name in names and live_object.group_index == group_index:
-                yield name, live_object
+        objects, surplus_count = progress.live_objects.items(), progress.retained_layout.group.surplus_count
+        bitmaps = {locations.get(name, 0) for name, each in objects if each.group_index == group_index}
+        if any(may_be_at_risk(bitmap, surplus_count) for bitmap in bitmaps):
+            names = set(progress.list_irreplaceable_inputs())
+            for commit in progress.retained_commits:
+                names.update(commit.object_names)
+            yield from ((name, each) for name, each in objects if name in names and each.group_index == group_index)
 
 
 def _iterate_complete_objects(
@@ -94,25 +101,32 @@ async def check_redundancy(context: Context, placement: Placement, worker_index:
     usable = build_bitmap(context.list_usable_workers(group_index)) & members
     unknown = ~usable | context.get_unreadable_bitmap()
     spares = _find_awaited_spares(context, group_index, usable, worker_index)
-    job_ids, awaited_workers = set(), 0
-    objects = list(_iterate_confirmed_objects(context, group_index))
+    get_group, findings, awaited_workers = functools.cache(context.cluster.get_group), set[tuple[str, int]](), 0
+
+    def may_be_at_risk(locations: int, surplus_count: int) -> bool:
+        remaining_count = (locations & usable & ~worker_bitmap).bit_count()
+        return remaining_count < get_group(surplus_count).decoding_count or bool(spares & ~locations)
+
+    objects = list(_iterate_confirmed_objects(context, group_index, may_be_at_risk))
     objects += _iterate_complete_objects(context, group_index, worker_index)
     for name, live_object in objects:
-        job_id, locations = parse_object_name(name)[0], context.registry.location_bitmaps.get(name, 0)
+        job_id, locations = name.partition("/")[0], context.registry.location_bitmaps.get(name, 0)
+        if (job_id, locations) in findings:
+            continue
         needed_count = count_required_shares(context, name, live_object)
         possible_locations, lacking_workers = members & (locations | unknown), members & ~(locations & usable)
         if not possible_locations & worker_bitmap or possible_locations.bit_count() < needed_count:
             continue
-        group = context.cluster.get_group(live_object.surplus_count)
+        group = get_group(live_object.surplus_count)
         if (locations & usable & ~worker_bitmap).bit_count() < count_retained_shares(
             context, name, group, needed_count
         ):
-            job_ids.add(job_id)
+            findings.add((job_id, locations))
             awaited_workers |= lacking_workers
         elif unrepaired_spares := lacking_workers & spares:
-            job_ids.add(job_id)
+            findings.add((job_id, locations))
             awaited_workers |= unrepaired_spares
-    if not job_ids:
+    if not (job_ids := {job_id for job_id, _ in findings}):
         return conditions
     remedies = []
     if repaired_workers := awaited_workers & ~unknown:

@@ -10,7 +10,12 @@ from collections import Counter
 from coded_kmeans.api.messages import Groups
 from coded_kmeans.api.objects import format_object_name, parse_object_name
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.maintenance.losses import find_lost_objects, find_unreachable_results, record_lost_objects
+from coded_kmeans.coordinator.maintenance.losses import (
+    find_lost_objects,
+    find_unreachable_results,
+    list_loss_candidates,
+    record_lost_objects,
+)
 from coded_kmeans.coordinator.maintenance.totals import ObsoleteTotals, UnrecordedTotals
 from coded_kmeans.coordinator.maintenance.validation import acknowledge_uploads
 from coded_kmeans.coordinator.reconfiguration.publication import has_current_shape
@@ -144,8 +149,7 @@ class JobMaintenance:
     async def _handle_losses(self) -> None:
         context = self._context
         jobs = list(context.view.jobs.values())
-        objects = dict(each for job_objects in self._incomplete.scan_jobs().values() for each in job_objects.items())
-        lost_names = await find_lost_objects(context, objects)
+        lost_names = await find_lost_objects(context, list_loss_candidates(context, self._incomplete.scan_jobs()))
         record_lost_objects(context, lost_names)
         for progress in filter(lambda progress: progress.job.state == "running", jobs):
             if lost_names and not lost_names.isdisjoint(progress.list_irreplaceable_inputs()):

@@ -5,6 +5,7 @@ absence of a lost object.
 """
 
 import asyncio
+import functools
 import secrets
 from collections.abc import Mapping
 
@@ -12,6 +13,7 @@ from coded_kmeans.api.objects import is_validated_share_name, parse_object_name
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import TaskResult
+from coded_kmeans.coordinator.state.inventory_cache import IncompleteObjects
 from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject
 from coded_kmeans.coordinator.state.results import get_member_bitmap, get_writable_bitmap, list_objects_without_quorum
 from coded_kmeans.mpc.runtime.messages import build_bitmap
@@ -98,6 +100,19 @@ async def find_unreachable_results(context: Context, progress: JobProgress) -> l
     ):
         return _list_unreachable_results(context, progress, await _synchronize_inventories(context))
     return []
+
+
+def list_loss_candidates(context: Context, jobs: Mapping[str, IncompleteObjects]) -> dict[str, LiveObject]:
+    """Return the incomplete objects of the `jobs` that have a lost one, or one with too few shares to decode."""
+    connected, get_group = build_bitmap(context.registry.links), functools.cache(context.cluster.get_group)
+    bitmaps = [build_bitmap(members) & connected for members in context.view.placement.groups]
+    job_ids = {name.partition("/")[0] for name in context.lost_objects}
+    for job_id, (objects, classes) in jobs.items():
+        for group_index, locations, name, _ in classes:
+            group = get_group(objects[name].surplus_count)
+            if group.size - (bitmaps[group_index] & ~locations).bit_count() < group.decoding_count:
+                job_ids.add(job_id)
+    return {name: each for job_id in jobs if job_id in job_ids for name, each in jobs[job_id].objects.items()}
 
 
 async def find_lost_objects(context: Context, objects: Mapping[str, LiveObject]) -> set[str]:

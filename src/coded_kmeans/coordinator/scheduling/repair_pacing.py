@@ -15,7 +15,6 @@ from coded_kmeans.api.link_reports import list_worker_sites
 from coded_kmeans.api.messages import Groups
 from coded_kmeans.api.tasks import RepairTask
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.state.progress import LiveObject
 from coded_kmeans.mpc.runtime.messages import build_bitmap
 from coded_kmeans.planning.programs import build_program
 
@@ -80,10 +79,11 @@ class RepairPacer:
         if self._is_cluster_busy():
             self._paid_time = max(self._paid_time, self._loop.time()) + byte_count / self._get_rate()
 
-    def update_deferred_workers(self, incomplete_objects: Mapping[str, LiveObject]) -> None:
+    def update_deferred_workers(self, missing_bytes: Mapping[int, int]) -> None:
         """Defer a worker whose site has a disconnected member, for as long as its repair would take at the rate.
 
-        If no further worker returns, that at most doubles the time of a paced repair.
+        If no further worker returns, that at most doubles the time of a paced repair. `missing_bytes` has the size of
+        the incomplete objects by the bitmap of their locations.
         """
         context, now, deferred = self._context, self._loop.time(), []
         sites, links = list_worker_sites(context.cluster), context.registry.links
@@ -92,8 +92,8 @@ class RepairPacer:
             returned = [links[index] for index in members if sites[index] == site and index in links]
             elapsed_seconds = now - max((link.accepted_at for link in returned), default=-math.inf)
             for link in returned if elapsed_seconds < MAXIMUM_DEFERRAL_SECONDS else ():
-                missing = (each for name, each in incomplete_objects.items() if name not in link.objects)
-                repair_seconds = sum(each.format.byte_count for each in missing) / self._get_rate()
+                byte_count = sum(count for bitmap, count in missing_bytes.items() if not bitmap >> link.index & 1)
+                repair_seconds = byte_count / self._get_rate()
                 if elapsed_seconds < repair_seconds and now - link.accepted_at < MAXIMUM_TOTAL_DEFERRAL_SECONDS:
                     deferred.append(link.index)
         self.deferred_workers = build_bitmap(deferred)

@@ -30,7 +30,7 @@ from coded_kmeans.coordinator.scheduling.repair_runner import Repair, RepairRunn
 from coded_kmeans.coordinator.scheduling.retry_policy import FULL_SWEEP_COUNT, GiveUp, RetryPolicy, Slack
 from coded_kmeans.coordinator.state.catalog import TaskKey
 from coded_kmeans.coordinator.state.cluster.registry import MISSED_HEARTBEAT_SECONDS
-from coded_kmeans.coordinator.state.inventory_cache import InventoryCache, list_incomplete_objects
+from coded_kmeans.coordinator.state.inventory_cache import IncompleteObjects, InventoryCache, list_incomplete_objects
 from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject, ReadyTask
 from coded_kmeans.coordinator.state.results import get_writable_bitmap, list_objects_without_quorum
 from coded_kmeans.coordinator.state.uploads.missing_shares import describe_staged_objects
@@ -47,6 +47,8 @@ BACKGROUND_DELAY_SECONDS = 2.0
 """A missing copy is often still in flight, from an upload or from a slow member of an attempt."""
 MAXIMUM_REPAIR_BYTES = 32 * 2**20
 MAXIMUM_REPAIR_OBJECTS = 256
+MAXIMUM_CANDIDATE_COUNT = 16 * MAXIMUM_REPAIR_OBJECTS
+"""The choice of a background repair considers no further job once it has this many objects."""
 FAILED_TARGET_DELAY_SECONDS = 5.0
 MAXIMUM_TARGET_DELAY_SECONDS = 300.0
 """The delay doubles with each consecutive failure of a target, but only for the repairs that no task needs."""
@@ -407,20 +409,43 @@ class GroupRepairer:
                             await self._start_task(runner, task, ready)
                 await asyncio.sleep(STAGED_SCAN_SECONDS)
 
+    def _list_candidates(self, runner: RepairRunner, jobs: Mapping[str, IncompleteObjects]) -> list[str]:
+        """Return the group's incomplete objects of the jobs that `_choose_task` would prefer."""
+        context, group_index = self._context, self._group_index
+        responsive = build_bitmap(context.list_usable_workers(group_index))
+        eligible = self._get_eligible_targets(is_background=True) & ~runner.get_busy_workers()
+        get_group, quorum = functools.cache(context.cluster.get_group), context.cluster.group.quorum
+        failure_times = {name.partition("/")[0]: time for name, time in self._failure_times.items()}
+        ranks, missing_bytes = [], Counter[int]()
+        classes = [(key, each) for key, job in jobs.items() for each in job.classes if each.group_index == group_index]
+        for _, each in classes:
+            missing_bytes[each.locations] += each.byte_count
+        self._pacer.update_deferred_workers(missing_bytes)
+        for job_id, (_, locations, name, _) in classes:
+            sender_count, group = (
+                (locations & responsive).bit_count(),
+                get_group(jobs[job_id].objects[name].surplus_count),
+            )
+            targets = eligible & ~locations & ~(self._pacer.deferred_workers if sender_count >= quorum else 0)
+            can_repair = targets and (sender_count >= quorum or self._can_repair(name, group, sender_count))
+            is_finished = context.view.jobs[job_id].job.state == "succeeded"
+            ranks.append((not can_repair, failure_times.get(job_id, 0), sender_count, is_finished, job_id))
+        names: dict[str, list[str]] = {}
+        name_count = 0
+        for job_id in dict.fromkeys(rank[-1] for rank in sorted(ranks)):
+            names[job_id] = [name for name, each in jobs[job_id].objects.items() if each.group_index == group_index]
+            if (name_count := name_count + len(names[job_id])) >= MAXIMUM_CANDIDATE_COUNT:
+                break
+        return [name for job_id in jobs if job_id in names for name in names[job_id]]
+
     async def repair_background_forever(self) -> None:
         incomplete_objects = InventoryCache(self._context, list_incomplete_objects)
         missing_since: dict[str, float] = {}
         async with asyncio.TaskGroup() as tasks:
             runner = RepairRunner(tasks)
             while True:
-                objects = {
-                    name: live_object
-                    for job_objects in incomplete_objects.scan_jobs().values()
-                    for name, live_object in job_objects.items()
-                    if live_object.group_index == self._group_index
-                }
-                self._pacer.update_deferred_workers(objects)
-                names = (name for name in objects if name not in self._blocking and name not in self._needed)
+                candidates = self._list_candidates(runner, incomplete_objects.scan_jobs())
+                names = (name for name in candidates if name not in self._blocking and name not in self._needed)
                 if task := self._choose_task(
                     runner, names, missing_since, BACKGROUND_DELAY_SECONDS, is_background=True
                 ):

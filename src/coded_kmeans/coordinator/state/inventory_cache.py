@@ -1,7 +1,8 @@
 """Keeps the periodic scans of the inventories from visiting the objects of jobs that have not changed."""
 
+from collections import defaultdict
 from collections.abc import Callable
-from typing import Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject
@@ -29,9 +30,31 @@ class InventoryCache(Generic[Result]):
         return {job_id: result for job_id, (_, _, result) in entries.items()}
 
 
-def list_incomplete_objects(context: Context, progress: JobProgress) -> dict[str, LiveObject]:
+class LocationClass(NamedTuple):
+    """The objects of one job that the same connected workers hold. Decisions by location visit only these classes."""
+
+    group_index: int
+    locations: int
+    first_name: str
+    byte_count: int
+
+
+class IncompleteObjects(NamedTuple):
+    objects: dict[str, LiveObject]
+    classes: list[LocationClass]
+
+
+def list_incomplete_objects(context: Context, progress: JobProgress) -> IncompleteObjects:
     """Return the live objects that a connected member of their group lacks."""
     connected, locations = build_bitmap(context.registry.links), context.registry.location_bitmaps
     bitmaps = [build_bitmap(members) & connected for members in context.view.placement.groups]
-    objects = progress.live_objects.items()
-    return {name: each for name, each in objects if bitmaps[each.group_index] & ~locations.get(name, 0)}
+    live_objects = progress.live_objects.items()
+    objects = {name: each for name, each in live_objects if bitmaps[each.group_index] & ~locations.get(name, 0)}
+    names = defaultdict(list)
+    for name, each in objects.items():
+        names[each.group_index, locations.get(name, 0)].append(name)
+    classes = [
+        LocationClass(*key, class_names[0], sum(objects[name].format.byte_count for name in class_names))
+        for key, class_names in names.items()
+    ]
+    return IncompleteObjects(objects, classes)
