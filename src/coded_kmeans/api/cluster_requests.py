@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 
 from coded_kmeans.api.messages import Groups, Message, Revision
-from coded_kmeans.api.objects import Token
+from coded_kmeans.api.objects import RevocationId
 
 
 class GetClusterStatus(Message, frozen=True):
@@ -93,8 +93,8 @@ class ReadmitWorker(Message, frozen=True):
 class AddRevocations(Message, frozen=True):
     """Answered by Done once the workers have stored the revocations."""
 
-    revocation_ids: Annotated[tuple[Token, ...], msgspec.Meta(max_length=1024)]
-    subjects: dict[Token, Annotated[str, msgspec.Meta(max_length=256)]] = msgspec.field(default_factory=dict)
+    revocation_ids: Annotated[tuple[RevocationId, ...], msgspec.Meta(max_length=1024)]
+    subjects: dict[RevocationId, Annotated[str, msgspec.Meta(max_length=256)]] = msgspec.field(default_factory=dict)
     """For the audit log, whose key or identity each id denotes. An id is a digest, so this is not verified."""
     waits_for_copies: bool = True
     """False if a coordinator is revoked, and the client therefore asks the workers itself."""

@@ -11,6 +11,8 @@ from coded_kmeans.net.interface import Identity
 JobId: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{16}\Z")]
 Token: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 """128 bits in hexadecimal."""
+RevocationId: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32}([0-9a-f]{8})?\Z")]
+"""A token for a key or an identity, or the serial number of a certificate of etcd's CA."""
 EncodingId: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32,44}\Z")]
 """Random for initial centers. That of a segment is the holder's commitment to its shares."""
 TransferId: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9]{1,9}-[0-9]{1,9}\Z")]

@@ -30,7 +30,7 @@ CLUSTER_SCOPE = "cluster"
 _RECORD_NAME_PATTERN = re.compile(
     r"[0-9a-f]{16}/(commit-\d+|job-\d+|manifest-[0-9a-f]{32}|staging-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{32}"
     r"|transfer-\d+-\d+)"
-    r"|cluster/(generation-\d+|ballot-\d+|placement--?\d+|tombstone-[0-9a-f]{16}|revocation-[0-9a-f]{32}"
+    r"|cluster/(generation-\d+|ballot-\d+|placement--?\d+|tombstone-[0-9a-f]{16}|revocation-[0-9a-f]{32,40}"
     r"|readmission-\d+-[0-9a-f]{16})"
 )
 

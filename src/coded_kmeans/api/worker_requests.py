@@ -5,7 +5,7 @@ from typing import Annotated, Literal, TypeAlias
 import msgspec
 
 from coded_kmeans.api.messages import Message
-from coded_kmeans.api.objects import EncodingId, JobId, Token, TransferId
+from coded_kmeans.api.objects import EncodingId, JobId, RevocationId, Token, TransferId
 from coded_kmeans.api.reconfiguration_requests import GetConfiguration, StoreConfiguration
 
 
@@ -52,7 +52,7 @@ class ReadLabels(Message, frozen=True):
 class ConfirmRevocations(Message, frozen=True):
     """Answered by Done, to administrators only. UnavailableError until the worker has stored all of them."""
 
-    revocation_ids: Annotated[tuple[Token, ...], msgspec.Meta(max_length=1024)]
+    revocation_ids: Annotated[tuple[RevocationId, ...], msgspec.Meta(max_length=1024)]
 
 
 class GetMetrics(Message, frozen=True):

@@ -51,6 +51,10 @@ class MemberConfig(Credentials, frozen=True, kw_only=True):
         return create_local_route(self.endpoints[self.index], self.listen_address)
 
     @property
+    def revocation_list_path(self) -> Path:
+        return self.certificate.with_name("revoked.crl")
+
+    @property
     def quorum(self) -> int:
         return len(self.endpoints) // 2 + 1
 
@@ -139,6 +143,8 @@ def build_member_command(
         options[f"{prefix}trusted-ca-file"] = member.ca_certificate
         options[f"{prefix}cert-file"] = member.certificate
         options[f"{prefix}key-file"] = member.private_key
+    if member.revocation_list_path.exists():
+        options["client-crl-file"] = options["peer-crl-file"] = member.revocation_list_path
     return [executable, *(f"--{name}={value}" for name, value in options.items())]
 
 

@@ -145,7 +145,24 @@ class MemberSupervisor:
                     write_file(self._marker_path, _MARKER_TEXT.encode())
         if serving_indexes:
             self._import_audit_logs()
+            if self._apply_revocations(serving_indexes[0]):
+                return self.run_members(should_compare_contents=False)
         return self._errors
+
+    def _apply_revocations(self, serving_index: int) -> bool:
+        """Restart each member whose CRL grows, because etcd keeps open connections. Return whether there was one."""
+        from coded_kmeans.cluster.etcd_revocations import update_revocation_list
+
+        has_restarted = False
+        for member in (each for each in self._members if each.is_settled):
+            try:
+                if update_revocation_list(member.config, member.config.endpoints[serving_index]):
+                    self._start_member(member, should_join=False)
+                    has_restarted = True
+            except (CodedKMeansError, OSError, ValueError) as error:
+                message = f"cannot update {member.config.revocation_list_path}: {error}"
+                self._errors.append(CodedKMeansError(message))
+        return has_restarted
 
     def _export_audit_logs(self) -> None:
         """A member of an earlier release whose export fails, as on a full disk, stays stopped."""

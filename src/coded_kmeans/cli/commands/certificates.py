@@ -75,12 +75,14 @@ def revoke_certificates(certificate_file: CertificateFile, profile: options.Prof
     """Permanently revoke the key of each certificate in FILE, with every other certificate for that key."""
     from coded_kmeans.api.config import Profile, load_config
     from coded_kmeans.cluster.certificates import load_certificates
+    from coded_kmeans.cluster.etcd_revocations import format_etcd_revocation_id, is_etcd_certificate
     from coded_kmeans.net.peer_certificates import compute_key_revocation_id
 
     [own_certificate] = load_certificates(load_config(profile, Profile).certificate)
     certificates = load_certificates(certificate_file)
     revocable = [each for each in certificates if each.issuer == own_certificate.issuer != each.subject]
-    if not revocable:
+    etcd_certificates = [each for each in certificates if is_etcd_certificate(each, own_certificate.issuer)]
+    if not revocable and not etcd_certificates:
         raise InvalidInputError(f"{certificate_file} has no certificate that this cluster's CA issued to an identity")
     if any(each.public_key() == own_certificate.public_key() for each in revocable):
         raise InvalidInputError(
@@ -90,12 +92,14 @@ def revoke_certificates(certificate_file: CertificateFile, profile: options.Prof
     subjects = {
         compute_key_revocation_id(each.serial_number): f"a key of {each.subject.rfc4514_string()}" for each in revocable
     }
+    for each in etcd_certificates:
+        subjects[format_etcd_revocation_id(each)] = f"an etcd certificate of {each.subject.rfc4514_string()}"
     with options.open_client(profile) as client:
         client.add_revocations(list(subjects), subjects=subjects)
-    print_table(
-        ("Revoked" if each in revocable else "Not revoked (another CA)", each.subject.rfc4514_string())
-        for each in certificates
-    )
+    states = dict.fromkeys(revocable, "Revoked") | dict.fromkeys(etcd_certificates, "Revoked for etcd")
+    print_table((states.get(each, "Not revoked (another CA)"), each.subject.rfc4514_string()) for each in certificates)
+    if etcd_certificates:
+        print("Run `cluster up` on each etcd host that does not run under `cluster up --restart`.", file=sys.stderr)
 
 
 @holder_app.command("add")
