@@ -84,3 +84,12 @@ Not tested: more than 51 running workers, a link with latency, and a change of e
 - Updating the bundles looked negligible, but each has a cluster file that lists every host. For 1,100 hosts one step took 44 s, and 6 s once equal files were parsed once. For 330 it went from 4.0 to 2.1 s (single runs).
 - The store's copy had its number beside the signed bytes. A damaged number would have stopped every coordinator for good, which rereading found. The number now comes from the signed bytes.
 - Retiring a host took a further configuration, because its entry in `sites` stayed until the next comparison with the inventory. The test that bounds the steps found it.
+
+## Retirement, and copies of bundles
+
+| Problem | Chosen | Rejected |
+|---|---|---|
+| Who deletes a leaving worker's shares | The worker, when a signed configuration retires it. Its answer to that configuration is the confirmation. | The coordinator's inventory, which misses unconnected workers: four at 100 ms kept everything. A request of the administrator, whose certificate is not meant to erase a disk. A bare refusal as revoked, with which one coordinator could erase every worker. |
+| What a killed command remembers | A retired worker without a revocation is still to be asked. A repetition may thus name one that has deleted and exited. | A file of the command, which otherwise has no state. |
+| Uploads of a failed job | The command waits until the job is finished or deleted. | Resharing its rows, which is a new protocol step for jobs that mostly nobody wants. |
+| A copy of a bundle undoes a host's edit | The process compares with its previous start, and refuses what would lose data. | A smaller update in place of the bundle: a move changes `config.toml` in any case, and the released procedure copies the bundle. |

@@ -1,6 +1,7 @@
 """The plan of a change and its steps, without processes."""
 
 from collections import Counter
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from coded_kmeans.api.reconfiguration_requests import ReconfigurationStatus
 from coded_kmeans.cluster.directory import initialize_bundles, initialize_cluster
 from coded_kmeans.cluster.reconfiguration.plan import ChangeRequest, describe_change, plan_change
 from coded_kmeans.cluster.reconfiguration.steps import Waiting, check_all_steps, choose_step
-from coded_kmeans.coordinator.handlers.replacement import assign_spare
+from coded_kmeans.coordinator.handlers.replacement import _list_usable_spares, assign_spare
 from coded_kmeans.coordinator.state.catalog import Placement
 from tests.reconfiguration.support import create_host, parse_inventory
 
@@ -169,6 +170,25 @@ def test_replaced_worker_is_neither_a_member_nor_a_spare_of_a_later_shape(cluste
     assert sorted(sum(placement.groups, placement.spare_workers)) == [*range(1, 12)]
 
 
+def test_spare_on_the_host_of_the_replaced_worker_is_not_used(tmp_path):
+    options = {"privacy_threshold": 2, "fault_threshold": 1, "group_size": 6, "holders": ["a"], "has_keys": False}
+    cluster = initialize_bundles(tmp_path, create_inventory(range(4)), **options)
+    link = mock.Mock(heartbeat=mock.Mock(free_bytes=1, write_error=None))
+    registry = mock.Mock(get_responsive_workers=list, links=dict.fromkeys(range(8), link))
+    context = mock.Mock(cluster=cluster, registry=registry, view=mock.Mock(jobs={}))
+    worker_index = cluster.worker_operators.index(cluster.worker_operators[6])
+    assert _list_usable_spares(context, Placement.create_initial(cluster), worker_index) == [7]
+
+
+@pytest.mark.parametrize(("operator", "is_usable"), [("operator-0", False), ("other", True)])
+def test_spares_that_can_join_no_group_get_a_warning(cluster, operator, is_usable):
+    request = ChangeRequest(inventory=create_inventory(range(4), create_host(NETWORK, 9, operator=operator)))
+    warnings = plan_change(request, cluster, cluster.shape.groups, ()).warnings
+    assert [each.partition(",")[0] for each in warnings] == ["no spare can replace a worker of group 0"] * (
+        not is_usable
+    )
+
+
 def test_each_step_waits_for_its_condition(cluster):
     request = ChangeRequest(inventory=create_inventory([0, 1, 2, 4]))
     added, targeted, applied, _ = list_configurations(request, cluster)
@@ -183,6 +203,11 @@ def test_each_step_waits_for_its_condition(cluster):
             targeted,
             {"untransferred_job_ids": ("x",), "usable_workers": range(2, 10)},
             "workers [0, 1] to run with writable disks",
+        ),
+        (
+            targeted,
+            {"incomplete_groups": (0,), "usable_workers": (*range(6), 8, 9)},
+            "workers [6, 7] to run with writable disks",
         ),
         (targeted, {"incomplete_groups": (0,)}, "the new groups [0] to store the records and the audit log"),
         (applied, {"undurable_job_ids": ("x",)}, "a quorum to hold the new shares of jobs x"),

@@ -2,7 +2,8 @@
 
 import functools
 import re
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Collection, Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import Literal, Unpack
@@ -14,8 +15,10 @@ from coded_kmeans.api.config import (
     ClusterConfig,
     Profile,
     load_config,
+    normalize_operator,
 )
 from coded_kmeans.api.job_references import IDENTIFIER_PATTERN, IDENTIFIER_RULE
+from coded_kmeans.api.messages import Groups
 from coded_kmeans.cluster.addresses import allocate_addresses
 from coded_kmeans.cluster.assignment import assign_workers
 from coded_kmeans.cluster.directory_writer import (
@@ -150,6 +153,19 @@ def describe_missing_checks(cluster: ClusterConfig) -> str | None:
         f"groups of {group.size} workers have room for {group.surplus_count} of the {SURPLUS_COUNT} surplus answers "
         f"that locate a faulty worker, and without any they compute everything twice; for both, {advice}"
     )
+
+
+def describe_unusable_spares(cluster: ClusterConfig, groups: Groups, spares: Collection[int]) -> str | None:
+    """Return a warning if there are `spares`, but their operators all have T members in one of the `groups`."""
+    operators = list(map(normalize_operator, cluster.worker_operators))
+    for group_index, members in enumerate(groups) if operators and spares else ():
+        counts = Counter(operators[index] for index in members)
+        if all(counts[operators[index]] >= cluster.privacy_threshold for index in spares):
+            return (
+                f"no spare can replace a worker of group {group_index}, because the operator of each already has T = "
+                f"{cluster.privacy_threshold} members there; add spares of another operator"
+            )
+    return None
 
 
 def get_client_identity(name: str) -> Identity:

@@ -70,7 +70,12 @@ def create_cluster(
     """Write a cluster's certificates, configuration files and client profiles."""
     from coded_kmeans.api.config import load_config
     from coded_kmeans.cluster.assignment import assign_workers
-    from coded_kmeans.cluster.directory import describe_missing_checks, initialize_bundles, initialize_cluster
+    from coded_kmeans.cluster.directory import (
+        describe_missing_checks,
+        describe_unusable_spares,
+        initialize_bundles,
+        initialize_cluster,
+    )
     from coded_kmeans.cluster.inventory import Inventory
 
     warnings = []
@@ -117,7 +122,9 @@ def create_cluster(
             ("profiles", directory / "profiles"),
         ]
     )
-    for warning in filter(None, [describe_missing_checks(config), *warnings]):
+    spares = set(config.worker_indexes).difference(config.shape.members)
+    spare_warning = describe_unusable_spares(config, config.shape.groups, spares)
+    for warning in filter(None, [describe_missing_checks(config), *warnings, spare_warning]):
         print(f"warning: {warning}", file=sys.stderr)
 
 

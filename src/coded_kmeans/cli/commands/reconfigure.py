@@ -99,10 +99,9 @@ def reconfigure_cluster(
             rows += [("consent", f"is missing from {', '.join(missing_holders)}")] if missing_holders else []
             print_table(rows or [("no difference", "")])
             sys.stdout.flush()
-            if plan.target:
-                successor = plan.roster.cluster.set_target(plan.target).apply_target()
-                for warning in filter(None, [describe_missing_checks(successor), *plan.warnings]):
-                    _print_step(f"warning: {warning}")
+            successor = plan.target and plan.roster.cluster.set_target(plan.target).apply_target()
+            for warning in filter(None, [successor and describe_missing_checks(successor), *plan.warnings]):
+                _print_step(f"warning: {warning}")
             try:
                 async with asyncio.timeout(timeout_seconds):
                     if not is_dry_run:

@@ -11,6 +11,7 @@ from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.messages import Groups
 from coded_kmeans.api.shapes import Shape
 from coded_kmeans.cluster.assignment import assign_groups
+from coded_kmeans.cluster.directory import describe_unusable_spares
 from coded_kmeans.cluster.inventory import Inventory
 from coded_kmeans.cluster.reconfiguration.roster import Roster, match_inventory, match_local_processes
 from coded_kmeans.coding.group import choose_groups
@@ -94,6 +95,11 @@ def _assign_target(
     return [[indexes[slot] for slot in members] for members in assignment.groups], assignment.describe_site_risks()
 
 
+def _list_spare_warnings(cluster: ClusterConfig, groups: Groups, workers: Sequence[int]) -> tuple[str, ...]:
+    warning = describe_unusable_spares(cluster, groups, set(workers).difference(*groups))
+    return (warning,) if warning else ()
+
+
 def _describe_shape(shape: Shape) -> tuple[int, int, int, int]:
     return shape.privacy_threshold, shape.fault_threshold, shape.group_size, shape.group_count
 
@@ -113,7 +119,9 @@ def plan_change(
     keeps_members = set(workers).issuperset(sum(groups, ()))
     sizes = _choose_sizes(request, roster, workers, keeps_members)
     if sizes == _describe_shape(cluster.shape) and keeps_members:
-        return ChangePlan(roster, leaving_workers, leaving_coordinators, None)
+        return ChangePlan(
+            roster, leaving_workers, leaving_coordinators, None, _list_spare_warnings(roster.cluster, groups, workers)
+        )
     target_groups, warnings = _assign_target(roster, workers, sizes)
     successor = roster.cluster.add_target(*sizes[:2], target_groups, sorted(replaced_workers))
     successor.validate()
@@ -122,6 +130,7 @@ def plan_change(
     if signed_target and _describe_shape(signed_target) == _describe_shape(target):
         is_usable = set(workers).issuperset(signed_target.members)
         target = signed_target if is_usable and replaced_workers <= set(signed_target.replaced_workers) else target
+    warnings += _list_spare_warnings(successor.apply_target(), target.groups, workers)
     return ChangePlan(roster, leaving_workers, leaving_coordinators, target, tuple(warnings))
 
 

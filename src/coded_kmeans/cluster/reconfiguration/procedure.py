@@ -72,7 +72,8 @@ class Reconfiguration:
         except UnavailableError as error:
             # The coordinators may need their new addresses first. Each step checks again.
             self.report(f"warning: the difference ignores replacements and consents: {error}")
-            groups = (tuple(set(cluster.shape.members).difference(cluster.retired_workers)),)
+            retired = set(cluster.retired_workers)
+            groups = tuple(tuple(set(members) - retired) for members in cluster.shape.groups)
             check_all_steps(self.request, cluster, groups, ())
             return plan_change(self.request, cluster, groups, ()), []
         check_all_steps(self.request, session.cluster, status.groups, status.former_members)

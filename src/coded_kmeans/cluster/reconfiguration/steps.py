@@ -62,8 +62,10 @@ def _wait_for_members(cluster: ClusterConfig, target: Shape, status: Reconfigura
     return Waiting(f"workers {sorted(missing)} to run with writable disks, on {hosts}") if missing else None
 
 
-def _wait_for_transfer(target: Shape, status: ReconfigurationStatus) -> Waiting | None:
+def _wait_for_transfer(cluster: ClusterConfig, target: Shape, status: ReconfigurationStatus) -> Waiting | None:
+    """The old groups must write too: they store the transfers' records and the audit entries of the change."""
     missing = _list_missing_members(target.groups, target.fault_threshold, status.usable_workers)
+    missing = missing or _list_missing_members(status.groups, cluster.fault_threshold, status.usable_workers)
     if missing and (status.untransferred_job_ids or status.incomplete_groups):
         return Waiting(f"workers {missing} to run with writable disks")
     if status.untransferred_job_ids:
@@ -138,7 +140,7 @@ def choose_step(
     if missing := _list_missing_members(status.groups, cluster.fault_threshold, stored_workers):
         return Waiting(f"workers {missing} to store configuration {cluster.configuration_number}")
     if cluster.target_shape:
-        waiting = _wait_for_jobs(status) or _wait_for_transfer(cluster.target_shape, status)
+        waiting = _wait_for_jobs(status) or _wait_for_transfer(cluster, cluster.target_shape, status)
     elif plan.target:
         waiting = _wait_for_members(cluster, plan.target, status) or _wait_for_jobs(status)
     else:

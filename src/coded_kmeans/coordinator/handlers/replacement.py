@@ -18,9 +18,11 @@ from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, READMISSION_PR
 from coded_kmeans.coordinator.state.cluster.suspects import format_suspect_key
 from coded_kmeans.coordinator.state.request_fences import format_worker_fence_key, read_request_fence
 from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
+from coded_kmeans.net.addresses import parse_address
 from coded_kmeans.net.interface import Identity
 
 STARTUP_POLL_SECONDS = 0.25
+SPARE_REMEDY = "`cluster reconfigure` adds spares, or forms new groups without a host"
 FENCE_REMEDY = (
     "start as many of them as are needed on other hosts, each with a new key and an empty data directory "
     '(see "Rebuild a group" in docs/operator-guide.md)'
@@ -42,7 +44,7 @@ def assign_spare(
         if not candidates:
             raise RefusedError(
                 f"the operator of every available spare already has {cluster.privacy_threshold} current or former "
-                f"workers in group {group_index}, which is the privacy threshold"
+                f"workers in group {group_index}, which is the privacy threshold; {SPARE_REMEDY}"
             )
     return replace(
         placement,
@@ -63,16 +65,24 @@ def count_site_members(placement: Placement, cluster: ClusterConfig, worker_inde
     return {spare: counts[site] if site else 0 for spare, site in sites.items()}
 
 
+def list_other_host_spares(placement: Placement, cluster: ClusterConfig, worker_index: int) -> list[int]:
+    """Return the spares outside the host of `worker_index`, or all spares if the workers have only one host."""
+    hosts = [parse_address(address)[0] for address in cluster.worker_addresses]
+    has_one_host = len(set(hosts)) == 1
+    return [each for each in placement.spare_workers if has_one_host or hosts[each] != hosts[worker_index]]
+
+
 def _list_usable_spares(context: Context, placement: Placement, worker_index: int) -> list[int]:
     """Return the spares without shares, first those with working disks and at least half of the most free space.
 
     Of those, the first is from the site with the fewest members in the group of `worker_index`.
     A spare that holds shares had a position under a placement that was lost with the metadata.
+    One on the host of `worker_index` is omitted, because that host is lost or no longer trusted.
     """
     registry, jobs = context.registry, context.view.jobs.values()
     spares = [
         index
-        for index in registry.get_responsive_workers(placement.spare_workers)
+        for index in registry.get_responsive_workers(list_other_host_spares(placement, context.cluster, worker_index))
         if all(registry.links[index].objects.isdisjoint(progress.live_objects) for progress in jobs)
     ]
     heartbeats = {index: registry.links[index].heartbeat for index in spares}
@@ -164,7 +174,9 @@ async def _write_replacement(
         check_not_isolated(context)
         if not (spares := _list_usable_spares(context, placement, worker_index)):
             _check_spares_are_reachable(context, placement)
-            raise RefusedError("no spare worker is responsive and free of the shares of current jobs")
+            raise RefusedError(
+                f"no spare worker is responsive, free of the shares of current jobs and on another host; {SPARE_REMEDY}"
+            )
         changed = assign_spare(placement, context.cluster, worker_index, spares)
         conditions = {PLACEMENT_KEY: revision, **await check_redundancy(context, placement, worker_index)}
         _check_fence_is_possible(context, placement, changed.earlier_members)
