@@ -6,10 +6,11 @@ TEST_WORKER_COUNT ?= $(shell cores=$$(nproc 2>/dev/null || getconf _NPROCESSORS_
 SINGLE_PROCESS_TESTS := $(addprefix tests/,circuits coding corruption fields lloyd mpc planning simulation slices)
 # These use a virtual clock, so they can run in the CPU time that the cluster tests leave idle.
 AUDIT_TESTS := tests/masks/test_privacy.py $(filter-out %/test_plaintext.py,$(wildcard tests/privacy/test_*.py))
+AUDIT_TESTS += $(filter-out %/test_processes.py,$(wildcard $(addprefix tests/,$(addsuffix /test_*.py,starts transfers))))
 PYTEST_ARGUMENTS ?=
 
 BIN := .venv/bin
-PYTEST := $(BIN)/python -m pytest --dist worksteal $(PYTEST_ARGUMENTS)
+PYTEST = $(BIN)/python -m pytest --dist worksteal -m "$(TEST_MARKERS)" $(PYTEST_ARGUMENTS)
 PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check
 DEPENDENCIES_STAMP := .venv/dependencies.stamp
 # Outside .venv, because the native modules are built in the source tree.
@@ -19,7 +20,7 @@ OPENSSL_STAMP := $(OPENSSL_PREFIX)/LICENSE.OpenSSL.txt
 # With micromamba, `install` links the wheel's OpenSSL, which is faster than 3.0. An empty value selects the host's.
 STATIC_OPENSSL_PREFIX ?= $(if $(shell command -v micromamba),$(OPENSSL_PREFIX))
 
-.PHONY: install wheel demo test test-fast lint
+.PHONY: install wheel demo test test-all test-fast lint
 
 install: $(PACKAGE_STAMP)
 
@@ -29,8 +30,12 @@ wheel: $(DEPENDENCIES_STAMP) $(OPENSSL_STAMP)
 demo: install
 	$(BIN)/coded-kmeans demo
 
+test-fast: TEST_MARKERS := not slow
+test: TEST_MARKERS := not large
+test-all: TEST_MARKERS :=
+
 # With PYTHONDONTWRITEBYTECODE set, every process that a test starts would compile the package again.
-test: install
+test test-all: install
 	$(BIN)/python -m compileall -q src
 	scripts/install-etcd
 	scripts/install-promtool
@@ -48,7 +53,7 @@ test: install
 test-fast: install
 	$(BIN)/python -m compileall -q src
 	scripts/install-etcd
-	$(PYTEST) --numprocesses $$((2 * $(TEST_WORKER_COUNT))) -m "not slow"
+	$(PYTEST) --numprocesses $$((2 * $(TEST_WORKER_COUNT)))
 
 lint: install
 	$(BIN)/ruff check .

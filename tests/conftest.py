@@ -1,7 +1,8 @@
-"""Marks the slow modules, and starts the longest tests first (journal/test-scheduling.md)."""
+"""Marks the slow and the large tests, and starts the longest tests first (journal/test-scheduling.md)."""
 
 import pytest
 
+from tests.large_modules import is_test_large
 from tests.slow_modules import is_module_slow
 
 LONG_TEST_PREFIXES = (
@@ -50,6 +51,8 @@ SHORT_SCENARIO_MARKERS = (
 def pytest_itemcollected(item):
     if is_module_slow(item.path):
         item.add_marker("slow")
+    if is_test_large(item):
+        item.add_marker("large")
 
 
 def compute_start_rank(item):
