@@ -141,6 +141,7 @@ Each file records one design decision: the problem, the options with their figur
 - [export-manifests.md](export-manifests.md): Record counts that prove that an input is complete
 - [csv-format.md](csv-format.md): Decimal separators and lines of totals in CSV
 - [csv-summary-lines.md](csv-summary-lines.md): Telling summary lines from records by the probability of their values
+- [ambiguous-inputs.md](ambiguous-inputs.md): Which wrong exports have the bytes of valid ones, and what decides each.
 - [feature-transforms.md](feature-transforms.md): One scaling of the features for all holders
 - [holder-report.md](holder-report.md): A holder's view of the result's quality
 - [fraud-scores.md](fraud-scores.md): Which score finds which kind of fraud

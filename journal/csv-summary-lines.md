@@ -109,6 +109,20 @@ of the records, so that dependent and discrete features need no special case. Th
 
 With the other changes of the next section, 23 of 1,530 are newly read and 20 others newly refused. Most of those that are newly read have one feature or sections of 3 or 6 rows.
 
+## Every last line named Total
+
+That limit preferred a wrong answer to a refusal, because an unattended night had no way to answer a refusal. `participate` now always has a record count, which skips these checks.
+So the probability is gone: without a count, a last line with a whole label is refused if every file with a label ends in one.
+
+| `experiments/missed_summaries.py --uploads 600`, by label | Uploads | Refused before | Refused after |
+|---|--:|--:|--:|
+| `Total` | 239 | 188 | 239 |
+| `Subtotal` | 120 | 120 | 120 |
+| An unknown label, or a merchant's name | 241 | 114 | 114 |
+
+The cost is a refusal of every file without a count whose last record has a field such as `TOTAL`. Its rate is that merchant's share of the rows; the rates of false refusals below precede this rule.
+Refusing that label on any line, as 0.3.0 did, was rejected: one such merchant would refuse every export.
+
 ## Other statistics
 
 A file whose sections have summary lines starts with a section, so running extremes and moments find the first line at any length, and each match starts another section.
@@ -265,7 +279,7 @@ These nights have independent rows. Files of [drifting](bugs/drifting-prices-loo
 |---|---|---|
 | `x\n10.25\n30.75\n20.50\n` | Three payments; two and their mean | Read |
 | `id,x\n1,5\n2,7\n3,\n`, with a `null_value` | A record of nulls; a footer with the line count | Read |
-| `id,shop,x\n1,A,5\n2,B,9\n3,Total,6\n` | A fuel station; a weighted mean with a row number | Read |
+| `id,shop,x\n1,A,5\n2,B,9\n3,Total,6\n` | A fuel station; a weighted mean with a row number | Refused as the last line, and read before it |
 | `shop,x\nALDI,3\nLIDL,0\nREWE,9\nALDI,1\nShell 24,4\n` | Five counts; four and a trailer with their row count | Refused |
 | `x\n1\n2\n4\n7\n`, as one of many parts | Four counts; three and their total | Read |
 | `id,a,x\nT1,"Via Roma, 12\nMilano, IT",5\n` | One address; two records with a stray quote each | Refused |
@@ -274,7 +288,6 @@ These nights have independent rows. Files of [drifting](bugs/drifting-prices-loo
 | `x,y\n12.5,1\n230.75,1.085\n` | The rates 1 and 1.085; the quantities 1 and 1085 | Refused |
 | `id,x\n1,10.25\n2,30.75\nalle,21.00\n` | A user named `alle`; a German margin with a weighted mean | Refused |
 | `id,x\n0,10.25\n...\n60,2043.17\n`, whose last value is the sum | A repayment; a total with a row number | Refused |
-| `shop,x\nALDI,5\n...\nTOTAL,31.40\n`, whose last value is nearer to the mean than 1 record in 400 | A fuel station; a weighted mean | Refused |
 | `id,x,y\n1,5.10,2\n2,9.95,0\n3,9.95,2\n4,1.20,1\n` | Four records; two, their maxima with a row number, and a third | Read |
 | `id,x,y\n1,5.10,2\n2,9.95,7\n3,15.05,1\n4,1.20,1\n` | Two purchases, their repayment and a third; a subtotal of `x` with a row number | Read |
 | `id,x,y\n1,3.40,8.15\n2,5.10,0\n3,0,7.25\n4,9.95,0\n5,15.05,7.25\n6,1.20,0\n` | A settlement of rows 2 to 4; their subtotal with a row number | Read |

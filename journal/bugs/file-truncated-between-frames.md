@@ -1,6 +1,6 @@
 # A compressed file that is truncated between frames is read
 
-State: fixed. Harm: wrong answer.
+State: partly fixed. Harm: wrong answer.
 
 - **Found by:** an independent, model-run test of the readers and the holder's client.
 - **Symptom:** A `pzstd` file that ended after the 12-byte header of its second frame was saved with 100 of its 200 rows.

@@ -1,6 +1,6 @@
 # A Parquet part without an extension that is truncated to 0 bytes counts as empty
 
-State: fixed. Harm: wrong answer.
+State: partly fixed. Harm: wrong answer.
 
 - **Found by:** an independent, model-run test of the holder's client.
 - **Symptom:** 2,000 of 3,000 rows were saved, with status 0. With the suffix `.parquet`, the part is refused.

@@ -25,6 +25,10 @@ class PermissionDeniedError(RefusedError):
     """The certificate's role or identity does not authorize the request."""
 
 
+class OwnCertificateRevokedError(PermissionDeniedError):
+    """A peer has refused a connection because this process's certificate is revoked, which is permanent."""
+
+
 class StaleRequestError(RefusedError):
     """A later request has preceded this copy of a request. The client may send it with a new revision."""
 

@@ -21,8 +21,8 @@ def run_reference(directory, *options):
     np.save(directory / "cards.npy", np.vstack([near_rows, far_rows]))
     np.save(directory / "loans.npy", np.vstack([near_rows + 1, far_rows + 1]))
     np.save(directory / "south.npy", np.vstack([near_rows + 2, far_rows[:1] + 2]))
-    arguments = ["reference", "job.toml", "cards.npy", "loans.npy", "south.npy", "--output-directory", "out", *options]
-    command = [sys.executable, "-m", "coded_kmeans", *arguments, "--save-state", "state.json"]
+    arguments = ["reference", "job.toml", "cards.npy", "loans.npy", "south.npy", "--output-directory", "out"]
+    command = [sys.executable, "-m", "coded_kmeans", *arguments, "--save-state", "state.json", *options]
     return subprocess.run(command, cwd=directory, capture_output=True, text=True, check=False)
 
 
@@ -61,3 +61,10 @@ def test_more_than_128_equally_long_uploads_are_ordered_by_holder_and_name(tmp_p
     expected = Reference.create_from_uploads(parameters, [(len(rows), [rows]) for rows in ordered], 3)
     expected.run_iteration(ordered[:43], ordered[43:86], ordered[86:], is_final=True)
     assert np.load(tmp_path / "out/quantized_centers.npy").tolist() == expected.released_quantized_centers.tolist()
+
+
+@pytest.mark.parametrize("name", ["south.npy", "centers.npy", "job.toml"])
+def test_state_file_replaces_no_input(tmp_path, name):
+    completed = run_reference(tmp_path, "--save-state", name)
+    assert completed.returncode == 2 and "must not be an input" in completed.stderr
+    assert not (tmp_path / name).read_bytes().startswith(b"{")

@@ -2,6 +2,7 @@
 
 import tracemalloc
 from functools import partial
+from itertools import product
 
 import numpy as np
 import pytest
@@ -11,7 +12,7 @@ from coded_kmeans.client.sources.csv import records as csv_records
 from coded_kmeans.client.sources.csv.summaries import footers as csv_footers
 from coded_kmeans.client.sources.csv.summaries import nulls as csv_nulls
 from coded_kmeans.client.sources.csv.summaries import sections as csv_sections
-from coded_kmeans.client.sources.source_files import open_sources
+from coded_kmeans.client.sources.source_files import CountedData, open_sources
 
 ROWS = np.random.default_rng(5).lognormal(3, 1, (60, 2)).round(2)
 LONG_ROWS = np.random.default_rng(6).lognormal(3, 1, (9000, 2)).round(2)
@@ -73,8 +74,13 @@ def test_last_header_line_of_a_pivot_table_is_refused(tmp_path):
         count_rows(tmp_path, ["name,,\nann,90.5,80\nbob,,12.5\n"], ",amount,amount\ncategory,x,y")
 
 
-@pytest.mark.parametrize("row_index", [0, 30, 60])
-@pytest.mark.parametrize("line", ["T7,TOTAL,9.5,3", "T7,Suma,9.5,3", "T7,GOLDEN DIM SUM HOUSE,9.5,3", "T7,,,"])
+@pytest.mark.parametrize(
+    ("line", "row_index"),
+    [
+        *product(["T7,TOTAL,9.5,3", "T7,Suma,9.5,3"], [0, 30, 59]),
+        *product(["T7,GOLDEN DIM SUM HOUSE,9.5,3", "T7,,,"], [0, 30, 60]),
+    ],
+)
 def test_record_with_a_merchant_name_or_nulls_is_read(tmp_path, line, row_index):
     lines = format_rows(ROWS, "T{},BOOK SHOP").splitlines()
     lines.insert(row_index, line)
@@ -292,7 +298,7 @@ def test_other_statistics_of_sections_are_refused(tmp_path, function):
         count_rows(tmp_path, [format_sections(LONG_ROWS[:240].reshape(3, 40, 4), function)], "id,w,x,y,z")
 
 
-@pytest.mark.parametrize("line", ["7-ELEVEN,\n", "TOTAL,60.00\n", "7-ELEVEN,60.00\n"])
+@pytest.mark.parametrize("line", ["7-ELEVEN,\n", "TOTAL STATION,60.00\n", "7-ELEVEN,60.00\n"])
 def test_rare_merchant_with_nulls_or_a_mean_in_one_of_many_parts_is_read(tmp_path, line):
     contents = [format_rows(rows, "ALDI") for rows in LONG_ROWS[:300, :1].reshape(60, 5, 1)]
     contents[:2] = "LIDL,20.05\nALDI,99.95\nALDI,41.27\nALDI,78.73\n" + line, "LIDL,3.17\nALDI,\nALDI,8.41\n"
@@ -307,10 +313,17 @@ def test_label_that_names_no_merchant_is_refused_with_an_id_at_the_end(tmp_path)
 
 
 @pytest.mark.parametrize("feature_count", [1, 2])
-def test_last_record_of_the_merchant_total_is_read(tmp_path, feature_count):
-    for rows in LONG_ROWS[:1200, :feature_count].reshape(20, 60, feature_count):
-        content = format_rows(rows[:-1]) + format_rows(rows[-1], "TOTAL")
-        assert count_rows(tmp_path, [content], ",".join(["merchant", *"xy"[:feature_count]])) == 60
+@pytest.mark.parametrize("part_count", [1, 60])
+def test_last_line_named_total_is_a_record_only_with_a_record_count(tmp_path, feature_count, part_count):
+    rows, header = ROWS[:, :feature_count], ",".join(["id,merchant", *"xy"[:feature_count]])
+    contents = [
+        format_rows(each, "{},ALDI") for each in np.split(LONG_ROWS[: 20 * part_count, :feature_count], part_count)
+    ]
+    contents[0] += format_rows(np.average(rows, 0, np.arange(60)), "20,TOTAL")
+    with pytest.raises(InvalidInputError, match=r"row 20 .*label of a line of totals.*--record-count"):
+        count_rows(tmp_path, contents, header)
+    sources = open_sources(CountedData(tmp_path, 20 * part_count + 1), ["x"])
+    assert sum(len(chunk) for source in sources for chunk in source.read_chunks(100)) == 20 * part_count + 1
 
 
 WIDE_ROWS = np.random.default_rng(8).lognormal(3, 1, (6000, 5)).round(2)

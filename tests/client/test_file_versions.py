@@ -60,3 +60,11 @@ def test_part_that_is_renamed_after_the_listing_is_no_input_error(path, monkeypa
     with pytest.raises(CodedKMeansError) as raised:
         open_sources(path.parent, is_single_pass=True)
     assert raised.type is CodedKMeansError
+
+
+def test_single_pass_notices_a_rewrite_that_keeps_the_file_status(path, monkeypatch):
+    sources, status = open_sources(path, is_single_pass=True), path.stat()
+    np.save(path, np.ones((2, 2)))
+    monkeypatch.setattr(file_listing, "read_file_status", lambda _: status)
+    with pytest.raises(CodedKMeansError, match="changed while they were being read"):
+        check_files_are_unchanged(sources)

@@ -58,7 +58,9 @@ def test_partition_is_read_whatever_happens_to_the_others(tmp_path, monkeypatch,
         shutil.rmtree(parts[1].parent)
     else:
         shutil.copytree(parts[1].parent, tmp_path / "day=3")
-    monkeypatch.setattr(parquet_summaries, "_read_row_count", lambda path: pytest.fail(f"{path} was read"))
+    monkeypatch.setattr(
+        parquet_summaries, "_read_row_count", lambda path: 1 if path == parts[0] else pytest.fail(f"{path} was read")
+    )
     assert read_rows(parts[0].parent) == EXPECTED_ROWS[:1]
 
 
@@ -151,3 +153,19 @@ def test_damaged_column_metadata_does_not_abort_the_process(tmp_path):
     (tmp_path / "_metadata").write_bytes(content.replace(optional_field, b"\x25\x00\x18\x01x"))
     with pytest.raises(InvalidInputError, match="_metadata: the file is damaged"):
         read_rows(tmp_path)
+
+
+@pytest.mark.parametrize("parts", [["day"]], indirect=True)
+def test_selected_part_must_have_its_declared_row_count(parts):
+    pq.write_table(TABLE.drop_columns("day"), parts[0])
+    with pytest.raises(InvalidInputError, match=r"_metadata declares 1 rows for .*day=1.*, which has 2"):
+        read_rows(parts[0].parent)
+
+
+@pytest.mark.parametrize("parts", [["day"]], indirect=True)
+def test_unreadable_partition_disables_no_check_of_another(parts, monkeypatch):
+    monkeypatch.setattr(parquet_summaries, "_is_whole_dataset", mock.Mock(side_effect=PermissionError))
+    assert read_rows(parts[0].parent) == EXPECTED_ROWS[:1]
+    shutil.copy(parts[0], parts[0].with_name("stale.parquet"))
+    with pytest.raises(InvalidInputError, match="does not list"):
+        read_rows(parts[0].parent)

@@ -6,6 +6,8 @@ import pytest
 from coded_kmeans import InvalidInputError
 from coded_kmeans.client.sources.source_files import open_sources
 from tests.client.test_csv_summaries import ROWS, WIDE_ROWS, count_rows, format_rows
+from tests.client.test_exports import compress_pzstd_frame
+from tests.client.test_manifests import ACCOUNT_ROWS, CORRELATED_ROWS, DRIFTING_ROWS, SPARSE_ROWS
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="two stray quotes give the same bytes")
@@ -36,8 +38,8 @@ def test_last_count_that_equals_the_row_count_of_a_small_upload_is_read(tmp_path
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a line of weighted means has the same bytes")
-def test_last_record_of_the_merchant_total_with_nearly_the_means_is_read(tmp_path):
-    assert count_rows(tmp_path, [format_rows(ROWS) + format_rows(ROWS.mean(axis=0) + 0.3, "TOTAL")]) == 61
+def test_last_record_of_the_merchant_total_is_read(tmp_path):
+    assert count_rows(tmp_path, [format_rows(ROWS[:-1]) + format_rows(ROWS[-1], "TOTAL")]) == 60
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a line of maxima has the same bytes")
@@ -89,3 +91,52 @@ def test_unlabelled_mean_of_a_single_feature_is_refused(tmp_path):
     rows = ROWS[:, :1]
     with pytest.raises(InvalidInputError):
         count_rows(tmp_path, [format_rows([*rows, rows.mean(axis=0)])], "id,x")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/partial-summaries-are-read.md")
+def test_subtotal_with_an_id_and_one_sum_is_refused(tmp_path):
+    with pytest.raises(InvalidInputError):
+        count_rows(tmp_path, [format_rows([*ROWS[:30], [ROWS[:30, 0].sum(), 12.5], *ROWS[30:]], "T{}")])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/totals-of-0-3-0-are-read.md")
+def test_weighted_mean_with_an_id_and_the_name_of_a_merchant_is_refused_inside_a_file(tmp_path):
+    content = format_rows(ROWS, "{},ALDI") + format_rows(np.average(ROWS, 0, np.arange(60)), "60,TOTAL")
+    with pytest.raises(InvalidInputError):
+        count_rows(tmp_path, [content + format_rows(WIDE_ROWS[:60, :2], "1{},ALDI")], "id,merchant,x,y")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/partial-summaries-are-read.md")
+@pytest.mark.parametrize(
+    ("rows", "start", "end", "function"),
+    [
+        pytest.param(ROWS, 20, 40, np.mean, id="inner section of two features"),
+        pytest.param(WIDE_ROWS[:300, :2], 100, 105, np.sum, id="short inner section of two features"),
+        pytest.param(WIDE_ROWS[:300], 100, 105, np.mean, id="means of a short inner section"),
+        pytest.param(WIDE_ROWS[:300], 100, 102, np.max, id="maxima of two inner rows"),
+        pytest.param(SPARSE_ROWS, 100, 103, np.sum, id="sparse section with under three sums"),
+        pytest.param(CORRELATED_ROWS, 0, 300, np.max, id="correlated"),
+        pytest.param(CORRELATED_ROWS[CORRELATED_ROWS[:, 0].argsort()], 0, 20, np.mean, id="sorted"),
+        pytest.param(DRIFTING_ROWS, 0, 20, np.mean, id="drifting"),
+        pytest.param(ACCOUNT_ROWS, 0, 305, np.median, id="ordered by account"),
+    ],
+)
+def test_summary_line_with_the_texts_of_a_record_is_refused(tmp_path, rows, start, end, function):
+    rows = np.insert(rows, end, function(rows[start:end], axis=0), axis=0)
+    with pytest.raises(InvalidInputError):
+        count_rows(tmp_path, [format_rows(rows)], ",".join(["id", *"vwxyz"[: rows.shape[1]]]))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a shorter export has the same bytes")
+def test_compressed_file_that_is_truncated_between_frames_is_refused(tmp_path):
+    frames = list(map(compress_pzstd_frame, (b"x,y\n1,2\n", b"3,5\n")))
+    (path := tmp_path / "a.csv.zst").write_bytes(b"".join(frames)[: len(frames[0])])
+    with pytest.raises(InvalidInputError):
+        list(open_sources(path, ["x", "y"])[0].read_chunks(10))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a spreadsheet's empty row has the same bytes")
+def test_last_record_of_nulls_without_an_id_is_refused(tmp_path):
+    (path := tmp_path / "a.csv").write_text("id,x,y\na,1,2\nb,3,5\n,,\n")
+    with pytest.raises(InvalidInputError):
+        list(open_sources(path, ["x", "y"])[0].read_chunks(10))

@@ -8,9 +8,11 @@ import pyarrow.parquet as pq
 import pytest
 
 from coded_kmeans import InvalidInputError
+from coded_kmeans.client.sources.scanned_rows import count_upload_rows
+from coded_kmeans.client.sources.source_files import CountedData, open_sources
 from tests.client.test_exports import FEATURES, save_ids
 from tests.coordinator.support import start_cluster
-from tests.support.inputs import read_rows
+from tests.support.inputs import create_parameters, read_rows
 from tests.unattended.test_participate import participate_under_new_key_and_name
 
 
@@ -56,3 +58,33 @@ def test_directory_without_a_record_count_that_has_lost_a_part_is_refused(tmp_pa
     (tmp_path / "part-1.parquet").unlink()
     with pytest.raises(InvalidInputError):
         read_rows(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/zero-byte-part-is-read-as-empty.md")
+def test_truncated_parquet_part_without_an_extension_is_refused(tmp_path):
+    pq.write_table(pa.table(FEATURES), tmp_path / "000000_0")
+    (tmp_path / "000001_0").touch()
+    with pytest.raises(InvalidInputError):
+        read_rows(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an export of one file gives the same argument")
+def test_pattern_that_matches_the_only_remaining_part_needs_a_record_count(tmp_path):
+    pq.write_table(pa.table(FEATURES), tmp_path / "part-0.parquet")
+    with pytest.raises(InvalidInputError):
+        read_rows(CountedData(list(tmp_path.glob("part-*")), is_count_required=True))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a last line may lack its line break")
+def test_cut_inside_the_last_number_is_refused_with_a_record_count(tmp_path):
+    (path := tmp_path / "a.csv").write_text("x,y\n1,2\n3,57\n"[:-2])
+    with pytest.raises(InvalidInputError):
+        read_rows(CountedData(path, record_count=2))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="different records may have equal features")
+def test_files_that_overlap_in_part_are_refused(tmp_path):
+    for name, content in (("a.csv", "x,y\n1,2\n3,5\n"), ("b.csv", "x,y\n3,5\n7,4\n")):
+        (tmp_path / name).write_text(content)
+    with pytest.raises(InvalidInputError):
+        count_upload_rows(open_sources(tmp_path), create_parameters())

@@ -1,15 +1,21 @@
 """`report --previous` against the true rates of simulated nights with noise, rounding, withheld and added clusters."""
 
 from collections import Counter
+from dataclasses import replace
 from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
-from coded_kmeans import Result
-from coded_kmeans.client.report.changes import ELEVATED_RATE_FACTOR
+from coded_kmeans import InvalidInputError, Result
+from coded_kmeans.cli.output.holder_report import print_holder_report
+from coded_kmeans.client.report.changes import ELEVATED_RATE_FACTOR, PreviousJob
+from coded_kmeans.client.report.summary import create_report
+from coded_kmeans.client.transfer.history import History
 from tests.outcomes.test_client import compare_results, create_result
+from tests.simulation.recovery import ROWS, start_recovery_cluster
 
 CHAIN_COUNT, NIGHT_COUNT = 150, 6
 ORDINARY_RATE, FRAUD_RATES = 0.002, (0.1, 0.3, 0.8)
@@ -111,3 +117,26 @@ def test_size_class_of_another_cluster_decides_no_elevated_rate():
         ).newly_elevated_clusters
         for index in (1, 2)
     ] == [{"is_fraud": [2]}, {"is_fraud": []}]
+
+
+def test_text_denies_no_change_of_rates_that_were_not_compared(capsys):
+    result = create_result()
+    history = History("b", result.parameters, [result.quantized_centers], [], [50] * 3, result.released_statistics)
+    previous_job = PreviousJob(replace(result, released_statistics=None), True, (1300, None))
+    print_holder_report(create_report(history, previous_job=previous_job))
+    output = capsys.readouterr().out
+    assert "newly elevated" not in output and "The rates of ['is_fraud'] cannot be compared" in output
+
+
+def test_previous_job_with_another_column_order_is_refused():
+    def run_job(names):
+        job_id = cluster.create_job(holders="")
+        cluster.call("a", "upload", job_id, pa.table(list(ROWS["a"].T), names))
+        cluster.call("admin", "seal_job", job_id)
+        return cluster.call("admin", "wait_for_job", job_id).job_id
+
+    with start_recovery_cluster(group_size=4) as cluster:
+        previous = cluster.call("a", "download", run_job(["x", "y"]))
+        assert cluster.call("a", "create_report", run_job(["X", "Y"]), previous=previous).changes.moved_clusters == []
+        with pytest.raises(InvalidInputError, match="names or order of their columns"):
+            cluster.call("a", "create_report", run_job(["y", "x"]), previous=previous)

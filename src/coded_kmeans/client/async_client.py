@@ -577,7 +577,7 @@ class AsyncClient:
 
     async def _describe_previous_job(self, job_id: str, previous: Result) -> PreviousJob:
         status, previous_row_count = await self.get_status(job_id), None
-        check_comparable(status.parameters, previous)
+        check_comparable(status.parameters, previous, status.column_digest)
         with contextlib.suppress(NotFoundError):
             previous_row_count = (await self.get_status(previous.job_id)).row_count
         keeps_indexes = previous.job_id in (status.source_job_id, job_id)

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from coded_kmeans.client.cluster_statistics import STATISTICS_NAME, ReleasedStatistics
 from coded_kmeans.client.job_file import JobSpec, get_centers_path, load_job, open_job_file
+from coded_kmeans.client.output_directory import check_outside_inputs
 from coded_kmeans.client.result import (
     CENTER_NAMES,
     LABEL_DIRECTORY_NAME,
@@ -67,6 +68,7 @@ def load_inputs(
     output_directory: Path,
     show_progress: ProgressDisplay,
     describe_files: Callable[[Sequence[Path]], CountedData],
+    state_file: Path | None = None,
 ) -> tuple[JobSpec, list[HolderInput]]:
     """Validate the job, and each path as its holder's upload would. A stated record count is that of all paths."""
     record_count = describe_files(data_paths).record_count
@@ -77,6 +79,7 @@ def load_inputs(
     job = load_job(job_file)
     with open_job_file(job_file) as keys:
         centers_path = get_centers_path(job_file, keys)
+    check_outside_inputs(state_file, list(filter(None, [job_file, centers_path, *data_paths])))
     check_inputs_are_kept(output_directory, [*CENTER_NAMES, STATISTICS_NAME], filter(None, [centers_path, *data_paths]))
     data_paths_by_labels_path: dict[Path, Path] = {}
     for path in data_paths:

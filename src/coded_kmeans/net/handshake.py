@@ -18,7 +18,13 @@ import struct
 from collections.abc import Callable
 from typing import NamedTuple, Protocol, TypeVar
 
-from coded_kmeans.errors import CodedKMeansError, PermissionDeniedError, RefusedError, UnavailableError
+from coded_kmeans.errors import (
+    CodedKMeansError,
+    OwnCertificateRevokedError,
+    PermissionDeniedError,
+    RefusedError,
+    UnavailableError,
+)
 from coded_kmeans.net._transport import AlertError, CertificateError, Context, Stream
 from coded_kmeans.net.connection import TlsConnection
 from coded_kmeans.net.interface import MAXIMUM_LANE, Identity
@@ -127,7 +133,7 @@ def _translate_error(error: OSError, address: str) -> Exception:
 def parse_preamble(preamble: bytes, address: str) -> tuple[bytes, int]:
     """Return the magic and the protocol version, or raise if the peer at `address` refuses this process."""
     if preamble.startswith(REVOKED_MAGIC):
-        raise PermissionDeniedError(f"{address} refused the connection: this process's certificate is revoked")
+        raise OwnCertificateRevokedError(f"{address} refused the connection: this process's certificate is revoked")
     if len(preamble) != PREAMBLE.size or not preamble.startswith((PREAMBLE_MAGIC, GREETING_MAGIC)):
         raise RefusedError(f"{address} does not use the coded-kmeans protocol")
     magic, version = PREAMBLE.unpack(preamble)

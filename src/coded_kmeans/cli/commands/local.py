@@ -109,7 +109,9 @@ def compute_reference(
     )
     from coded_kmeans.evaluation.reference_state import load_state, save_state
 
-    job, inputs = load_inputs(job_file, data_paths, output_directory, show_progress, input_options.describe_files)
+    job, inputs = load_inputs(
+        job_file, data_paths, output_directory, show_progress, input_options.describe_files, state_file
+    )
     job = replace(job, parameters=msgspec.structs.replace(job.parameters, seeding_version=seeding_version))
     if source_file and job.initial_centers_from_job is None:
         raise InvalidInputError(f"--source-state needs initial_centers_from_job in {job_file}")

@@ -19,6 +19,7 @@ from coded_kmeans.errors import (
     BusyError,
     CodedKMeansError,
     ExpiredRevisionError,
+    OwnCertificateRevokedError,
     PermissionDeniedError,
     RefusedError,
     StaleRequestError,
@@ -150,10 +151,13 @@ class _CoordinatorCall(Generic[R]):
 
     @property
     def rejection(self) -> CodedKMeansError | None:
-        """The first error if every handshake was rejected, so that a retry cannot succeed."""
-        if self.is_unreachable and not any(isinstance(error, UnavailableError) for error in self._errors.values()):
-            return self._errors[self._coordinators[0]]
-        return None
+        """The error if no retry can succeed: the client is revoked, or every handshake was rejected."""
+        if not self.is_unreachable:
+            return None
+        errors = [self._errors[each] for each in self._coordinators]
+        if not any(isinstance(error, UnavailableError) for error in errors):
+            return errors[0]
+        return next((error for error in errors if isinstance(error, OwnCertificateRevokedError)), None)
 
     @property
     def was_sent(self) -> bool:

@@ -56,7 +56,7 @@ class Changes(msgspec.Struct, frozen=True, kw_only=True):
     clusters: list[ClusterChange]
 
 
-def check_comparable(parameters: JobParameters, previous: Result) -> None:
+def check_comparable(parameters: JobParameters, previous: Result, column_digest: str | None = None) -> None:
     """Raise InvalidInputError unless the centers of both jobs have the same features and units."""
     earlier = previous.parameters
     has_same_features = all(
@@ -65,6 +65,11 @@ def check_comparable(parameters: JobParameters, previous: Result) -> None:
     if not has_same_features or not have_same_units(parameters.transforms, earlier.transforms):
         raise InvalidInputError(
             f"previous: job {previous.job_id} has other features or transforms, so its centers cannot be compared"
+        )
+    if column_digest and previous.column_digest and column_digest != previous.column_digest:
+        raise InvalidInputError(
+            f"previous: the tables of job {previous.job_id} differ from this job's in the names or order of their "
+            "columns, so its centers cannot be compared"
         )
 
 

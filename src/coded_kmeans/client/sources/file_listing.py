@@ -71,7 +71,7 @@ class FileSources(list[RowSource]):
         return {file: new for file, old in self.identities.items() if (new := _read_identity(file)) != old}
 
     def record_contents(self) -> None:
-        """Hash the files before a pass, so that `check_unchanged` can accept a new identity."""
+        """Hash the files before a pass, so that `check_unchanged` can compare their contents."""
         self._digests = {file: _hash_file(file) for file in self.files if S_ISREG(read_file_mode(file))}
 
     def check_unchanged(self, *, include_hidden_paths: bool = True) -> None:
@@ -80,7 +80,8 @@ class FileSources(list[RowSource]):
             self._check_names_and_sizes()
             if include_hidden_paths:
                 self.check_hidden_paths()
-            files = self.find_new_identities()
+            # Coarse or cached times can hide a rewrite, so every regular file is hashed again.
+            files = self._digests.keys() | self.find_new_identities()
             if all(file in self._digests and _hash_file(file) == self._digests[file] for file in files):
                 return
         raise CodedKMeansError("the input files changed while they were being read; repeat after the export has ended")

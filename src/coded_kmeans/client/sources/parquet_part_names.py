@@ -1,4 +1,4 @@
-"""The part names that Parquet's `_metadata` files list.
+"""The part names and row counts that Parquet's `_metadata` files list.
 
 pyarrow aborts the process on damaged column metadata, so a child process runs this file as a script. To start fast, it
 imports nothing from the package.
@@ -8,12 +8,13 @@ import json
 import signal
 import subprocess
 import sys
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
 
-def read_part_names(summary_paths: Sequence[Path]) -> dict[Path, list[str]]:
-    """Return the `file_path` of each row group by summary. One that pyarrow rejects with an exception lists none."""
+def read_part_names(summary_paths: Sequence[Path]) -> dict[Path, dict[str, int]]:
+    """Return the row count by `file_path`, by summary. One that pyarrow rejects with an exception lists none."""
     from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
     if not summary_paths:
@@ -30,19 +31,21 @@ def read_part_names(summary_paths: Sequence[Path]) -> dict[Path, list[str]]:
     raise CodedKMeansError(f"{path}: the process that reads the file exited with status {child.returncode}: {cause}")
 
 
-def _read_file_paths(summary_path: str) -> list[str]:
+def _count_rows_by_path(summary_path: str) -> Counter[str]:
     import pyarrow as pa
     import pyarrow.parquet as pq
 
-    content = Path(summary_path).read_bytes()
+    content, row_counts = Path(summary_path).read_bytes(), Counter[str]()
     try:
         metadata = pq.read_metadata(pa.BufferReader(content))
-        row_groups = map(metadata.row_group, range(metadata.num_row_groups))
-        return [name for each in row_groups if each.num_columns and (name := each.column(0).file_path)]
+        for row_group in map(metadata.row_group, range(metadata.num_row_groups)):
+            if row_group.num_columns and (name := row_group.column(0).file_path):
+                row_counts[name] += row_group.num_rows
     except (OSError, ValueError, pa.ArrowException):
-        return []
+        row_counts.clear()
+    return row_counts
 
 
 if __name__ == "__main__":
     for summary_path in json.load(sys.stdin):
-        print(json.dumps(_read_file_paths(summary_path)), flush=True)
+        print(json.dumps(_count_rows_by_path(summary_path)), flush=True)

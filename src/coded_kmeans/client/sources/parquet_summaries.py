@@ -1,10 +1,11 @@
 """Refusal of a Parquet dataset that disagrees with its `_metadata`, which has the row groups of all current parts.
 
-A whole dataset must have its row count. The selected directories must also have the parts that it names, if it does.
+A whole dataset must have its row count. The selected directories must also have the parts that it names, if it does,
+with their row counts.
 """
 
 import os
-from collections.abc import Iterable, Iterator, Set
+from collections.abc import Iterable, Iterator, Mapping, Set
 from contextlib import suppress
 from pathlib import Path
 
@@ -73,15 +74,22 @@ def _check_row_count(summary_path: Path) -> None:
         )
 
 
-def _check_part_names(summary_path: Path, part_names: Iterable[str], input_files: Set[Path]) -> None:
+def _check_parts(summary_path: Path, row_counts: Mapping[str, int], input_files: Set[Path]) -> None:
     """Compare each directory that has both input files and listed parts."""
-    listed_paths = {summary_path.parent / name for name in part_names}
+    declared_counts = {summary_path.parent / name: count for name, count in row_counts.items()}
+    listed_paths = set(declared_counts)
     directories = {path.parent for path in listed_paths} & {path.parent for path in input_files}
     for path in sorted(path for path in listed_paths ^ input_files if path.parent in directories):
         if path in listed_paths and not path.exists():
             raise InvalidInputError(f"{path} is missing, but {summary_path} lists it; {_ADVICE}")
         if path in input_files and _read_row_count(path):
             raise InvalidInputError(f"{summary_path} does not list {path}, which may be of an earlier write; {_ADVICE}")
+    for path in sorted(listed_paths & input_files):
+        if (row_count := _read_row_count(path)) != declared_counts[path]:
+            raise InvalidInputError(
+                f"{summary_path} declares {declared_counts[path]} rows for {path}, which has {row_count}, so it is "
+                f"damaged or of another write; {_ADVICE}"
+            )
 
 
 def check_parquet_summaries(files: Iterable[Path], hidden_paths: Iterable[Path]) -> None:
@@ -99,9 +107,9 @@ def check_parquet_summaries(files: Iterable[Path], hidden_paths: Iterable[Path])
             if (summary_path := directory / "_metadata").is_file() and os.access(
                 summary_path, os.R_OK, effective_ids=True
             ):
+                summary_paths.append(summary_path)
                 if directory in whole_datasets or _is_whole_dataset(directory, input_files):
                     _check_row_count(summary_path)
-                summary_paths.append(summary_path)
-    for summary_path, part_names in read_part_names(summary_paths).items():
+    for summary_path, row_counts in read_part_names(summary_paths).items():
         with suppress(PermissionError):
-            _check_part_names(summary_path, part_names, files_by_directory[summary_path.parent])
+            _check_parts(summary_path, row_counts, files_by_directory[summary_path.parent])

@@ -29,9 +29,6 @@ EVALUATED_CANDIDATE_COUNT = 3
 RELATIVE_TOLERANCE = 1e-4
 AVERAGE_TOLERANCE = 0.25
 """The deviation of a weighted mean from the mean, as a fraction of the feature's mean absolute deviation."""
-TAIL_FRACTION = 0.25
-"""The fraction of the records to which the distribution of the smallest distances is fitted."""
-MINIMUM_TAIL_PROBABILITY = 1e-6
 MAXIMUM_ROUNDING_FRACTION = 0.02
 ROUNDING_ERROR_UNITS = 0.51
 """Half a unit of the last decimal, with a margin for the binary representation."""
@@ -182,47 +179,6 @@ def estimate_match_probability(
     return _combine_probabilities(probabilities, ranks - ranks.mean(axis=0), 0)[0]
 
 
-def _estimate_tail_probabilities(distances: Values, record_distances: Values) -> Values:
-    """Return the probability that a further record has at most each of `distances`.
-
-    The tail is a power law. Its exponent, the number of independent features, is integrated out of Hill's estimator.
-    """
-    ordered = np.sort(record_distances)
-    tail = ordered[: max(2, int(TAIL_FRACTION * len(ordered)))]
-    ratios = np.log(tail[-1] / distances) / np.log(tail[-1] / tail).sum()
-    estimates = np.where(ratios > 0, len(tail) / (len(ordered) + 1) * (1 + ratios) ** (1 - len(tail)), 1)
-    # A median is the value of one record.
-    return np.maximum(estimates, (ordered.searchsorted(distances, "right") - 1) / len(ordered))
-
-
-def _estimate_summary_probabilities(candidates: Candidates, records: Values) -> Values:
-    """Return the probability that a record is as plausible as each row for statistics that cannot be recomputed.
-
-    Those are near the means or the medians, exceed `records` in most features, or have more decimals.
-    """
-    _, rows, sums, counts, _ = candidates
-    spreads, (divisors, units) = _compute_spreads(records), _find_resolutions(records)
-
-    def compute_distances(deviations: Values) -> Values:
-        return _compute_means((np.maximum(abs(deviations), divisors / 4) / spreads).T)
-
-    def compute_inverse_magnitudes(values: Values) -> Values:
-        return 1 / _compute_means((abs(values) / spreads).T)
-
-    probabilities, medians = np.ones(len(rows)), _compute_medians(records)
-    for row_averages, record_averages in ((sums / counts, _compute_means(records)), (medians, medians)):
-        distances = compute_distances(rows - row_averages)
-        estimates = _estimate_tail_probabilities(distances, compute_distances(records - record_averages))
-        np.fmin(probabilities, estimates, out=probabilities, where=distances < AVERAGE_TOLERANCE)
-    magnitudes = np.fmax.reduce(abs(records))
-    is_largest = 2 * np.sum(abs(rows) > magnitudes, axis=1) > np.isfinite(rows).sum(axis=1)
-    estimates = _estimate_tail_probabilities(compute_inverse_magnitudes(rows), compute_inverse_magnitudes(records))
-    np.fmin(probabilities, estimates, out=probabilities, where=is_largest)
-    is_rounded = (magnitudes > 0) & (magnitudes < units * 10 ** (SIGNIFICANT_DIGIT_COUNT - 2))
-    has_more_decimals = (is_rounded & (abs(rows / units - np.rint(rows / units)) > MINIMUM_UNIT_FRACTION)).any(axis=1)
-    return np.maximum(np.where(has_more_decimals, 0, probabilities), MINIMUM_TAIL_PROBABILITY)
-
-
 def _evaluate_candidate(
     candidate: Candidates, sample: Values, other_rows: Values, reference_rows: Values, is_sample_remote: bool = False
 ) -> Match:
@@ -361,7 +317,6 @@ class SumSearch:
         """Those of the first labelled rows that match the rows since the preceding labelled row in any feature."""
         self.label_sum_counts = np.zeros(feature_count)
         """By feature, the number of labelled rows that have the sum of those rows."""
-        self.label_log_probability = 0.0
         """The sum over the labelled rows of the log probability that a record is as plausible for a summary line."""
 
     @np.errstate(all="ignore")
@@ -383,10 +338,6 @@ class SumSearch:
         section_starts = np.append(self._label_end - self.row_count, label_indexes + 1)
         has_match = ((is_sum | is_mean) & (labelled.rows != 0) & (counts > 1)).any(axis=1)
         self.label_sum_counts += (is_sum & (labelled.rows != 0) & (counts > 1)).sum(axis=0)
-        if 0 < len(label_indexes) < len(rows) + len(self._tail) - 1:
-            records = np.delete(rows, label_indexes, axis=0)[-REFERENCE_ROW_COUNT:]
-            records = records if len(records) >= KEPT_ROW_COUNT else np.concatenate([self._tail, records])
-            self.label_log_probability += float(np.log(_estimate_summary_probabilities(labelled, records)).sum())
         for position in np.flatnonzero(has_match)[: EDGE_ROW_COUNT - len(self.label_matches)].tolist():
             index = int(label_indexes[position])
             terms = self._select_terms(rows[:index], index - section_starts[position])

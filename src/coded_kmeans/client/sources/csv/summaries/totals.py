@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import chain, takewhile
-from math import exp, prod
+from math import prod
 from typing import NamedTuple
 
 import numpy as np
@@ -51,11 +51,6 @@ ISOLATED_PROBABILITY = 1e-5
 """The limit for isolated suspects whose texts may be the names of merchants."""
 LOOSE_PROBABILITY = 1e-2
 """The limit on `digit_probability` for a complete match that counts together with other evidence."""
-APPROXIMATE_PROBABILITY = 2.5e-3
-"""The limit for a last labelled row with statistics that cannot be recomputed. Multiplied by the square of the number
-of labelled rows, it is the limit for the geometric mean of theirs, and approximates Fisher's method."""
-MAXIMUM_APPROXIMATE_PROBABILITY = 0.2
-"""The records of one merchant are not independent, so further labelled rows do not loosen the limit beyond this."""
 MINIMUM_WEAK_SUM_COUNT = 3
 WEAK_SUM_FACTOR = 10
 """The limit for a sum is this much looser if MINIMUM_WEAK_SUM_COUNT files have one at the same position."""
@@ -67,6 +62,7 @@ _SUM_CAUSE = "equals the mean or the sum of other rows, like a line of totals"
 _STATISTIC_CAUSE = "has the medians, extremes, variances or standard deviations of other rows, like a summary line"
 _SECTION_CAUSE = "has the sums, means, medians, extremes or dispersions of other rows, like a summary line"
 _LABEL_CAUSE = "has the label of a line of totals and also its values or its missing fields"
+_LAST_LABEL_CAUSE = "ends the file and has the label of a line of totals"
 _SHAPE_CAUSE = "has a count, a sum or a mean of other rows and a text unlike theirs, like a trailer or a line of totals"
 _CAPTION_CAUSE = "has a word in place of an id or a date and no other text, like a line of totals"
 _NULL_CAUSE = "has no feature values and a text unlike that of the records, like a footer or a line of a header"
@@ -127,7 +123,6 @@ class FileEvidence(NamedTuple):
     label_sum_counts: Values
     null_row_count: int
     ends_in_whole_label: bool
-    label_log_probability: float
 
 
 class UploadTotals:
@@ -168,7 +163,7 @@ class UploadTotals:
             self._find_outlying_sums(),
             self._find_labelled_matches(),
             self._find_labelled_feature_sums(),
-            self._find_approximate_summaries(),
+            self._find_last_labels(),
         )
         return next(messages, None)
 
@@ -232,22 +227,12 @@ class UploadTotals:
                 name, match = matches[factors[:, probabilities.argmin()].argmin()]
                 yield _format_message(name, match.row_index, _LABEL_CAUSE)
 
-    def _find_approximate_summaries(self) -> Iterator[str]:
-        """Every file with a label must end in one. A line with an id or a date needs further evidence."""
+    def _find_last_labels(self) -> Iterator[str]:
+        """A weighted mean can have the id and the values of a record, so only a record count shows that it is none."""
         files = [file for file in self.files.values() if file.label_count]
-        label_count = self._count_labels()
-        limit = min(APPROXIMATE_PROBABILITY * label_count**2, MAXIMUM_APPROXIMATE_PROBABILITY)
-        if (
-            all(file.ends_in_whole_label for file in files)
-            and ISOLATED_FILE_RATIO * len(files) > len(self.files)
-            and 2 * label_count <= self._count_rows()
-            and exp(sum(file.label_log_probability for file in files) / label_count) <= limit
-        ):
-            ends_most_files = len(files) > max(2, len(self.files) / 2)
+        if all(file.ends_in_whole_label for file in files) and 2 * self._count_labels() <= self._count_rows():
             for file in files:
-                last_row = max(file.suspects, key=lambda each: each.row_index)
-                if ends_most_files or not self._has_usual_keys(last_row):
-                    yield last_row.format_message(_LABEL_CAUSE)
+                yield max(file.suspects, key=lambda each: each.row_index).format_message(_LAST_LABEL_CAUSE)
 
     def _has_labels_only_at_edges(self) -> bool:
         """Return whether every labelled row is at an end of its file, and the files are too long for that by chance."""
@@ -470,6 +455,5 @@ class TotalsCheck:
             search.label_sum_counts,
             self._null_row_count,
             self._ends_in_whole_label,
-            search.label_log_probability,
         )
         self._upload.add_file(self._source_name, evidence, self._shapes, search.reference_rows)
