@@ -127,10 +127,21 @@ def test_administrator_stops_using_a_coordinator_that_it_has_revoked():
         assert cluster.admin.replace_worker(0).groups == ((4, 1, 2, 3),)
 
 
-@pytest.mark.parametrize("encoding", [None, "utf-16"])
+@pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
+def test_request_and_certificate_may_be_saved_on_windows(tmp_path, encoding):
+    initialize_cluster(tmp_path, worker_count=4, privacy_threshold=1, fault_threshold=1, holders=["a"])
+    request = create_requests(profile := tmp_path / "profiles/a.toml", is_new_key=False)
+    (path := tmp_path / "output").write_text(request.decode(), encoding, newline="\r\n")
+    certificate = sign_requests(profile, path, tmp_path, validity_days=1)
+    path.write_text(certificate.decode(), encoding, newline="\r\n")
+    install_certificates(profile, path)
+    assert (tmp_path / "profiles/a.crt").read_bytes() == certificate
+
+
+@pytest.mark.parametrize("encoding", [None, "utf-16-le"])
 def test_file_without_a_readable_request_is_refused_with_that_cause(tmp_path, encoding):
     initialize_cluster(tmp_path, worker_count=4, privacy_threshold=1, fault_threshold=1, holders=["a"])
     request = create_requests(profile := tmp_path / "profiles/a.toml", is_new_key=False)
     (path := tmp_path / "a.csr").write_bytes(request.decode().encode(encoding) if encoding else b"")
-    with pytest.raises(InvalidInputError, match=r"has no signing request; .* in ASCII or UTF-8"):
+    with pytest.raises(InvalidInputError, match=r"has no signing request; .* in ASCII, UTF-8 or UTF-16"):
         sign_requests(profile, path, tmp_path, validity_days=1)

@@ -19,6 +19,7 @@ from coded_kmeans.cluster.etcd import MemberConfig
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_key_revocation_id
+from coded_kmeans.net.signatures import read_redirected_file
 from coded_kmeans.service.configuration_file import list_active_configs
 from coded_kmeans.storage.files import rename_path, sync_directory, write_file, write_private_file
 
@@ -88,12 +89,13 @@ def sign_requests(target: Path, request_path: Path, authority_directory: Path, v
     """
     credentials = list_credentials(target)
     try:
-        requests = list(map(x509.load_pem_x509_csr, _REQUEST_PATTERN.findall(request_path.read_bytes())))
+        requests = list(map(x509.load_pem_x509_csr, _REQUEST_PATTERN.findall(read_redirected_file(request_path))))
     except (OSError, ValueError) as error:
         raise InvalidInputError(f"cannot read the requests in {request_path}: {error}") from error
     if not requests:
         raise InvalidInputError(
-            f"{request_path} has no signing request; expected the output of `certificate request`, in ASCII or UTF-8"
+            f"{request_path} has no signing request; expected the output of `certificate request`, "
+            "in ASCII, UTF-8 or UTF-16"
         )
     _check_subjects(request_path, [request.subject for request in requests], target, credentials)
     issued = []
@@ -123,7 +125,10 @@ def install_certificates(target: Path, certificate_path: Path) -> list[Path]:
 
     Return the copies of the replaced keys' certificates, by which those keys can be revoked.
     """
-    credentials, issued = list_credentials(target), certificates.load_certificates(certificate_path)
+    credentials, issued = (
+        list_credentials(target),
+        certificates.load_certificates(certificate_path, read_redirected_file),
+    )
     _check_subjects(certificate_path, [certificate.subject for certificate in issued], target, credentials)
     for credential, certificate in zip(credentials, issued, strict=True):
         if certificate.public_key() != certificates.load_key(credential.requested_key).public_key():

@@ -1,5 +1,7 @@
 """ECDSA signatures of documents, under the keys of certificates."""
 
+import codecs
+from collections.abc import Callable
 from pathlib import Path
 
 from cryptography import x509
@@ -20,9 +22,15 @@ def load_key(path: Path) -> ec.EllipticCurvePrivateKey:
     return private_key
 
 
-def load_certificates(path: Path) -> list[x509.Certificate]:
+def read_redirected_file(path: Path) -> bytes:
+    """Return the saved output of a command in UTF-8. Windows PowerShell saves it in UTF-16."""
+    data = path.read_bytes()
+    return data.decode("utf-16").encode() if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) else data
+
+
+def load_certificates(path: Path, read_file: Callable[[Path], bytes] = Path.read_bytes) -> list[x509.Certificate]:
     try:
-        return x509.load_pem_x509_certificates(path.read_bytes())
+        return x509.load_pem_x509_certificates(read_file(path))
     except (OSError, ValueError) as error:
         raise InvalidInputError(f"cannot load certificates from {path}: {error}") from error
 
