@@ -137,7 +137,8 @@ def test_replacement_and_pauses_on_bundles(runner):
     with create_bundles(runner, [{"coordinator": True}, {}, {}, {}, {"workers": 2}]) as bundles:
         assert start_bundles(runner, bundles)["spare_workers"] == [4, 5]
         runner.run_command("cluster", "replace-worker", 0, *ADMIN)
-        assert "privacy threshold" in runner.read_error("cluster", "replace-worker", 3, *ADMIN, exit_status=1)
+        assert "privacy threshold" in runner.read_error("cluster", "replace-worker", 1, *ADMIN, exit_status=1)
+        assert "on another host" in runner.read_error("cluster", "replace-worker", 3, *ADMIN, exit_status=1)
 
         def list_paused_workers():
             return frozenset(worker.index for worker in list_processes(bundles, "workers") if worker.state == "paused")

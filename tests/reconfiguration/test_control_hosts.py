@@ -5,7 +5,11 @@ import shutil
 import numpy as np
 
 from coded_kmeans import Client
+from coded_kmeans.cluster.certificates import load_certificates
+from coded_kmeans.cluster.etcd_revocations import format_etcd_revocation_id
 from coded_kmeans.cluster.readiness import wait_for_workers
+from coded_kmeans.net.interface import Identity
+from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from tests.cli.support import CommandRunner, write_inputs
 from tests.reconfiguration.support import Consortium
 
@@ -35,4 +39,8 @@ def test_bank_follows_the_only_coordinator_to_another_host_with_another_etcd_mem
 
         with Client(consortium.profiles / "a.toml") as holder:
             np.testing.assert_array_equal(holder.download(job_id).labels_, expected.labels_)
-            assert len(holder.get_cluster_status().revocation_ids) == 1
+            [certificate] = load_certificates(consortium.get_bundle(5) / "coordinators/0/etcd.crt")
+            assert set(holder.get_cluster_status().revocation_ids) == {
+                compute_identity_revocation_id(Identity("coordinator", "0")),
+                format_etcd_revocation_id(certificate),
+            }

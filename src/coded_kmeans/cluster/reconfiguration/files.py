@@ -19,6 +19,7 @@ from coded_kmeans.cluster.directory_writer import (
     write_worker,
 )
 from coded_kmeans.cluster.enrollment import discard_key
+from coded_kmeans.cluster.etcd_revocations import format_etcd_revocation_id
 from coded_kmeans.cluster.inventory import Host
 from coded_kmeans.cluster.reconfiguration.bundles import find_bundles, move_bundles
 from coded_kmeans.cluster.reconfiguration.etcd_members import order_members, write_members
@@ -111,8 +112,15 @@ class ClusterFiles:
     def discard_revoked_keys(self, revocation_ids: Collection[str]) -> None:
         """Keep a copy of a bundle from overwriting the key with which its host has replaced a revoked one."""
         for path in list(self.directory.glob("hosts/*/*/*/*.crt")) if revocation_ids else ():
-            if compute_key_revocation_id(load_certificates(path)[0].serial_number) in revocation_ids:
+            certificate = load_certificates(path)[0]
+            ids = {compute_key_revocation_id(certificate.serial_number), format_etcd_revocation_id(certificate)}
+            if not ids.isdisjoint(revocation_ids):
                 discard_key(path.with_suffix(".key"), path)
+
+    def list_etcd_revocation_ids(self, coordinator_index: int) -> list[str]:
+        """Return the ids of those etcd certificates of the coordinator that `directory` has, replaced ones included."""
+        paths = self.directory.glob(f"{'' if self.is_local else 'hosts/*/'}coordinators/{coordinator_index}/etcd.crt*")
+        return [format_etcd_revocation_id(load_certificates(path)[0]) for path in sorted(paths)]
 
     def update_members(self, roster: Roster) -> list[Path]:
         """Write the etcd members of `roster`. If they have changed, return the bundles that this affects."""

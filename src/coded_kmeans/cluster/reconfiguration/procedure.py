@@ -241,6 +241,9 @@ class Reconfiguration:
         identities = [Identity("worker", str(index)) for index in cluster.retired_workers]
         identities += [Identity("coordinator", str(index)) for index in cluster.retired_coordinators]
         subjects = {compute_identity_revocation_id(each): f"retired {each.role} {each.name}" for each in identities}
+        for index in cluster.retired_coordinators:
+            subject = f"an etcd certificate of retired coordinator {index}"
+            subjects |= dict.fromkeys(self.files.list_etcd_revocation_ids(index), subject)
         if self.files.is_local:
             await asyncio.to_thread(LocalCluster(self.files.directory).stop_retired_processes)
         for start in range(0, len(subjects), MAXIMUM_REVOCATION_COUNT):
