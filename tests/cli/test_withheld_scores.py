@@ -55,8 +55,8 @@ def test_new_frauds_get_the_label_of_their_withheld_cluster_or_a_mark(runner, tm
     assert scores["is_label_uncertain"].mean() < 0.05
     assert score_new_rows("plain")["is_label_uncertain"].all()
     with pytest.warns(UserWarning, match=r"clusters \[1\] are withheld"):
-        np.testing.assert_array_equal(
-            participation.predict(new_rows), np.where(scores["is_label_uncertain"], -1, expected_labels)
-        )
+        np.testing.assert_array_equal((table := participation.score(new_rows))["label"], expected_labels)
+        marked_labels = np.where(table["is_label_uncertain"].to_numpy(), -1, expected_labels)
+        np.testing.assert_array_equal(participation.predict(new_rows), marked_labels)
         is_uncertain = uninvolved_result.score(new_rows)["is_label_uncertain"].to_numpy()
     assert is_uncertain[is_fraud].all() and is_uncertain[~is_fraud].mean() < 0.05
