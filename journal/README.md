@@ -68,6 +68,7 @@ Each file records one design decision: the problem, the options with their figur
 - [range-check.md](range-check.md): Checking on shares that uploaded values are in range
 - [upload-commitment.md](upload-commitment.md): Preventing a change of rows after the cutoff
 - [upload-cutoff.md](upload-cutoff.md): Which uploads the cutoff includes when their commits are late
+- [lease-witnesses.md](lease-witnesses.md): Keeping a lease while full uplinks delay its renewals
 - [checks-cost.md](checks-cost.md): What the checks and the validation cost
 - [cost-of-fixes.md](cost-of-fixes.md): What the fixes in 0.4.0 cost, with and without surplus answers
 - [client-trust.md](client-trust.md): What a client accepts from the network

@@ -8,6 +8,8 @@ from coded_kmeans.api.tasks import AssignTask, PrepareTask
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, LEASE_PREFIX, Generation
 from coded_kmeans.coordinator.state.cluster.leases import LEASE_SECONDS
 from coded_kmeans.worker.attempt import WorkerAttempt
+from tests.simulation import metadata
+from tests.simulation.metadata import SimulatedStore
 from tests.simulation.recovery import start_recovery_cluster
 
 STALL_SECONDS = LEASE_SECONDS + 2
@@ -55,6 +57,44 @@ def test_batch_finishes_while_all_coordinators_keep_stalling(batch_attempt_ids, 
             assert lease_ids.isdisjoint(cluster.database._leases)
         assert has_result(cluster, attempt_id)
         cluster.assert_result(job_id, "a")
+
+
+@pytest.mark.parametrize("slow_count", [1, 3])
+def test_batch_finishes_while_renewals_take_longer_than_a_lease(monkeypatch, batch_attempt_ids, slow_count):
+    """As behind full uplinks, every other request takes a second."""
+
+    async def execute_slowly(store, operation, *arguments, execute=SimulatedStore._execute):
+        if store._loop in slow_loops:
+            await asyncio.sleep(STALL_SECONDS if operation == store._database.renew_lease else 1)
+        return await execute(store, operation, *arguments)
+
+    slow_loops = []
+    monkeypatch.setattr(SimulatedStore, "_execute", execute_slowly)
+    with start_recovery_cluster(coordinator_count=3) as cluster:
+        job_id, attempt_id = start_batch(cluster, batch_attempt_ids)
+        lease_ids, leases = set(cluster.database._leases), cluster.database.get_range(LEASE_PREFIX)
+        slow_loops += [machine.loop for machine in cluster.coordinators[:slow_count]]
+        cluster.advance_time(6 * LEASE_SECONDS)
+        assert len(lease_ids - cluster.database._leases.keys()) == slow_count
+        assert cluster.database.get_range(LEASE_PREFIX) == leases and has_result(cluster, attempt_id)
+        slow_loops.clear()
+        cluster.assert_result(job_id, "a")
+
+
+@pytest.mark.parametrize(("fault", "limit_seconds"), [("kill", 6.5), ("pause", 6.5), ("site", 6.5), ("store", 46)])
+def test_standby_takes_over_from_an_owner_that_cannot_work(batch_attempt_ids, fault, limit_seconds):
+    with start_recovery_cluster(coordinator_count=2) as cluster:
+        job_id, _ = start_batch(cluster, batch_attempt_ids)
+        cluster.advance_time(2)
+        owner, start_time = cluster.coordinators[0], cluster.scheduler.now
+        assert cluster.read_record(f"{LEASE_PREFIX}group/0", int) == 0
+        peers = {"site": [metadata.HOST, *cluster.workers[1:]], "store": [metadata.HOST]}.get(fault, [])
+        with cluster.block_links([owner], peers), cluster.block_links(peers, [owner]):
+            if not peers:
+                (owner.kill if fault == "kill" else owner.loop.pause)()
+            cluster.run_until(lambda: cluster.read_record(f"{LEASE_PREFIX}group/0", int) == 1)
+            assert cluster.scheduler.now < start_time + limit_seconds
+            cluster.assert_result(job_id, "a")
 
 
 def test_coordinator_records_no_result_after_a_takeover_whose_successor_has_stopped(batch_attempt_ids):

@@ -12,6 +12,8 @@ from coded_kmeans.api.tasks import Task
 from coded_kmeans.mpc.agreements import AnyDecision, AnyReport
 
 HEARTBEAT_SECONDS = 0.5
+KEEP_ALIVE_SECONDS = 4.0
+"""With a heartbeat's period, it is below the lifetime of a lease. So it delays no takeover from a paused process."""
 RESERVED_DISK_BYTES = 24 * 2**20
 """Admission leaves this much of a heartbeat's `free_bytes`, beside the 8 MiB that a worker allocates for records."""
 
@@ -81,6 +83,10 @@ class ConnectPeers(Message, frozen=True):
     worker_indexes: tuple[int, ...]
 
 
+class KeepAlive(Message, frozen=True):
+    """The coordinator drives its leased groups and jobs, even if the metadata store has expired its record."""
+
+
 class StoreRecord(Message, frozen=True):
     """The payload is an encoded record."""
 
@@ -140,6 +146,7 @@ CoordinatorMessage: TypeAlias = (
     | Decided
     | EndAttempt
     | ConnectPeers
+    | KeepAlive
     | StoreRecord
     | ReadRecord
     | DeleteObjects
@@ -203,6 +210,8 @@ class Heartbeat(Message, frozen=True):
     """The bitmap of the peers to which some lane has failed to connect, or has delivered nothing for about 10 s."""
     link_report: bytes = b""
     """An array of `SITE_TRAFFIC`. Only a request for the status decodes it."""
+    live_coordinators: tuple[int, ...] = ()
+    """The indexes of the connected coordinators whose latest KeepAlive arrived within KEEP_ALIVE_SECONDS."""
 
 
 class Reported(Message, frozen=True):

@@ -19,6 +19,7 @@ from coded_kmeans.api.audit_copies import is_audit_name
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.control import (
     HEARTBEAT_SECONDS,
+    KEEP_ALIVE_SECONDS,
     RESERVED_DISK_BYTES,
     ConnectPeers,
     CoordinatorMessage,
@@ -31,6 +32,7 @@ from coded_kmeans.api.control import (
     Heartbeat,
     InventoryChange,
     JoinAttempt,
+    KeepAlive,
     MergeAuditSegment,
     Plan,
     ReadRecord,
@@ -81,6 +83,7 @@ class _CoordinatorLink:
     digest_message_count: int = 0
     adopted_incarnation: bytes | None = None
     """That of the plans in JoinAttempt messages."""
+    keep_alive_deadline: float = -math.inf
     backlog_limit: float = math.inf
     """There is none until the first inventory is queued, which grows with the retained jobs."""
 
@@ -298,6 +301,9 @@ class Worker:
                 engine_count=sum(each.is_usable for each in self._supervisors),
                 silent_peers=self._link_monitor.encode_silent_peers(monotonic_time),
                 link_report=self._link_monitor.encode_report(monotonic_time),
+                live_coordinators=tuple(
+                    int(each.connection.peer.name) for each in self._links if monotonic_time < each.keep_alive_deadline
+                ),
             )
         )
 
@@ -371,6 +377,8 @@ class Worker:
                     self._get_engine(running_plan.lane).add_decision(message)
             case EndAttempt():
                 self._end_attempt(message.attempt_id)
+            case KeepAlive():
+                link.keep_alive_deadline = asyncio.get_running_loop().time() + KEEP_ALIVE_SECONDS
             case ConnectPeers():
                 self._mesh.maintain(message.worker_indexes)
             case StoreRecord() if is_record_name(message.name):

@@ -2,16 +2,18 @@
 
 A lease only avoids duplicate work. Safety comes from the fence: each write is conditional on the lease's revision.
 Only a coordinator's record expires in the store. Another coordinator then deletes its leases, so a stall of all
-coordinators ends no attempt.
+coordinators ends no attempt. Behind full uplinks a renewal can take longer than the record lives, so an owner also
+tells the workers that it is alive, and keeps its leases while they report that (journal/lease-witnesses.md).
 """
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
-from coded_kmeans.api.control import STORE_FAILURE_MESSAGE
+from coded_kmeans.api.control import STORE_FAILURE_MESSAGE, KeepAlive
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import COORDINATOR_PREFIX, LEASE_PREFIX, CoordinatorRecord
 from coded_kmeans.coordinator.state.results import list_quorum_tokens
@@ -22,6 +24,10 @@ LEASE_SECONDS = 5
 RENEWAL_SECONDS = 1.0
 GRACE_SECONDS = 3 * RENEWAL_SECONDS
 """After its own record has expired, a coordinator takes no lease for this long: the owner may have stalled too."""
+STORE_TIMEOUT_SECONDS = 40.0
+"""An owner whose store has answered no renewal for this long sends no KeepAlive. Full uplinks caused gaps of 18 s."""
+WITNESS_SECONDS = 3.0 * LEASE_SECONDS
+"""A worker's latest report of a KeepAlive counts for this long, because its next one may be queued too."""
 SKEW_PREFIX = "skew/"
 """A coordinator whose own clock is wrong publishes its lead there. The key expires with the coordinator's lease."""
 PARTITION_SECONDS = 5.0
@@ -64,6 +70,8 @@ class LeaseKeeper:
         self._held: dict[str, _HeldLease] = {}
         self._partition_times: dict[int, float] = {}
         self._loop, self._grace_deadline = asyncio.get_running_loop(), 0.0
+        self._renewed_at = -math.inf
+        self._keep_alive_timer: asyncio.TimerHandle | None = None
 
     async def renew_lease(self) -> None:
         store = self._context.catalog.store
@@ -73,7 +81,30 @@ class LeaseKeeper:
             self._grace_deadline = self._loop.time() + GRACE_SECONDS
         if self._lease is None:
             self._lease, self._published = await store.grant_lease(LEASE_SECONDS), None
+        self._renewed_at = self._loop.time()
         self._context.view.invalidate()
+
+    def _send_keep_alives(self) -> None:
+        """Repeat while a lease is held. It is a timer, so that no request to the store delays it."""
+        registry = self._context.registry
+        if self._keep_alive_timer:
+            self._keep_alive_timer.cancel()
+        if all(each.task.done() for each in self._held.values()):
+            return
+        self._keep_alive_timer = self._loop.call_later(RENEWAL_SECONDS, self._send_keep_alives)
+        if self._loop.time() < self._renewed_at + STORE_TIMEOUT_SECONDS:
+            for index in registry.get_responsive_workers(list(registry.links), LEASE_SECONDS):
+                registry.links[index].send(KeepAlive())
+
+    def _is_alive_without_record(self, coordinator_index: int) -> bool:
+        """Return whether more than S members of a group hear from the coordinator. S may be cut off with it."""
+        context, links = self._context, self._context.registry.links
+        workers = context.registry.get_responsive_workers(list(links), WITNESS_SECONDS)
+        witnesses = build_bitmap(
+            each for each in workers if coordinator_index in links[each].heartbeat.live_coordinators
+        )
+        is_expired = coordinator_index not in context.view.coordinators
+        return is_expired and max(context.count_members(witnesses)) > context.cluster.fault_threshold
 
     async def revoke_lease(self) -> None:
         if self._lease is not None:
@@ -175,7 +206,9 @@ class LeaseKeeper:
         skipped_resources = set(self._held)
         for resource, lease in view.leases.items():
             is_own = lease.coordinator_index == context.index
-            if not is_own and self._loop.time() < self._grace_deadline:
+            if not is_own and (
+                self._loop.time() < self._grace_deadline or self._is_alive_without_record(lease.coordinator_index)
+            ):
                 skipped_resources.add(resource)
             elif resource not in owners if is_own else lease.coordinator_index not in view.coordinators:
                 skipped_resources.add(resource)
@@ -187,3 +220,4 @@ class LeaseKeeper:
                 logger.info("acquired the lease on %s", resource)
                 task = self._tasks.create_task(self._drive(resource, {key: revision}))
                 self._held[resource] = _HeldLease(revision, task)
+                self._send_keep_alives()
