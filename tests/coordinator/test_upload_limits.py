@@ -128,6 +128,7 @@ def create_wide_progress(job_id, row_count, **changes):
     """Each block is one batch, whose totals are much larger than its rows."""
     parameters = replace(JOB.parameters, cluster_count=1024, lower_bounds=(0,) * 64, upper_bounds=(1,) * 64)
     job = replace(JOB, job_id=job_id, parameters=parameters, segment_row_count=BLOCK_ROW_COUNT, **changes)
+    job = replace(job, initial_centers=("centers",))
     return dataclasses.replace(create_progress(["a"] if row_count else [], row_count), job=job)
 
 

@@ -5,8 +5,10 @@ import asyncio
 import numpy as np
 import pytest
 
+from coded_kmeans.api.control import RESERVED_DISK_BYTES
 from coded_kmeans.coordinator.handlers.uploads import UploadService
 from coded_kmeans.errors import UnavailableError
+from tests.simulation.disk import SimulatedDisk
 from tests.simulation.metadata import SimulatedStore
 from tests.simulation.recovery import CLIENT_TIMEOUT_SECONDS, ROWS, start_recovery_cluster
 
@@ -78,6 +80,21 @@ def test_40_concurrent_uploads_take_at_most_three_times_as_long_as_one(slow_stor
         assert len(cluster.get_status(job_id).uploads) == 44
         actions = [each.action for each in cluster.call("admin", "list_audit_entries", job_id=job_id)]
         assert actions.count("upload") == 44
+
+
+def test_two_coordinators_admit_only_one_of_two_uploads_that_the_disks_do_not_fit_together(slow_store, monkeypatch):
+    rows = np.random.default_rng(0).integers(256, size=(20_000, 2))
+    with start_recovery_cluster(coordinator_count=2) as cluster:
+        job_ids = [cluster.create_job("") for _ in range(2)]
+        share_bytes = cluster.read_job(job_ids[0]).get_layout(cluster.config).count_segment_bytes(len(rows))
+        monkeypatch.setattr(SimulatedDisk, "get_free_bytes", lambda _: RESERVED_DISK_BYTES + 3 * share_bytes)
+        cluster.advance_time(6)
+        cluster.clients["b"]._coordinators._coordinators.reverse()
+        for holder in "ab":  # Each connects to its own coordinator.
+            cluster.call(holder, "get_status", job_ids[0])
+        tasks = [cluster.start_call(holder, "upload", each, rows) for holder, each in zip("ab", job_ids, strict=True)]
+        cluster.run_until(lambda: all(task.done() for task in tasks))
+        assert sum("of free disk" in str(task.exception()) for task in tasks) == 1
 
 
 def test_only_one_of_several_concurrent_uploads_of_the_same_rows_is_saved(slow_store):

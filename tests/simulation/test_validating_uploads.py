@@ -77,6 +77,24 @@ def test_complete_upload_of_a_cancelled_job_survives_successive_disk_losses():
         cluster.assert_result(job_id, "ab")
 
 
+def test_complete_upload_of_a_cancelled_job_survives_disk_losses_and_then_a_loss_of_the_store():
+    with start_recovery_cluster(group_size=4) as cluster:
+        job_id = cluster.create_job()
+        with cluster.stop_machines(cluster.workers[3:]):
+            with delay_validation(cluster, job_id):
+                cluster.call("admin", "seal_job", job_id)
+                cluster.call("admin", "cancel_job", job_id)
+            cluster.advance_time(5)
+        for index in range(2):
+            cluster.advance_time(8)
+            with cluster.stop_machines([cluster.workers[index]]):
+                cluster.disks[index].wipe()
+        cluster.restart_coordinators(cluster.empty_store)
+        cluster.advance_time(8)
+        cluster.call("admin", "retry_job", job_id)
+        cluster.assert_result(job_id, "ab")
+
+
 def test_healthy_worker_is_not_replaced_while_an_earlier_spare_lacks_a_complete_upload():
     with start_recovery_cluster(spare_count=2) as cluster:
         with delay_validation(cluster, job_id := cluster.create_job()):

@@ -92,6 +92,12 @@ def _choose_expected_row_count(context: Context, request: CreateJob) -> int | No
     return row_count if row_count * request.parameters.cluster_count >= MINIMUM_MASKED_SCORE_COUNT else None
 
 
+def _choose_creation_time(context: Context) -> float:
+    """Names follow the order of these times, so a new job's exceeds any that a fast clock has stamped."""
+    latest_time = max((progress.job.created_at for progress in context.view.stored_jobs.values()), default=0.0)
+    return max(context.get_time(), latest_time + 0.001)
+
+
 async def _build_record(context: Context, creator: Identity, request: CreateJob) -> JobRecord:
     cluster, job_id, parameters = context.get_budgeted_cluster(), request.job_id, request.parameters
     check_no_target(context)
@@ -164,7 +170,7 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
         masked_block_limit=masked_block_limit,
         uses_leader_masks=uses_leader_masks,
         cutoff=request.cutoff,
-        created_at=context.get_time(),
+        created_at=_choose_creation_time(context),
         name=request.name,
         required_holders=request.required_holders,
         minimum_holder_count=request.minimum_holder_count,

@@ -12,7 +12,7 @@ from typing import TypeAlias
 
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.audit import Records
-from coded_kmeans.coordinator.state.catalog import TRANSACTION_SIZE, encode_records
+from coded_kmeans.coordinator.state.catalog import ADMISSION_KEY, TRANSACTION_SIZE, encode_records
 from coded_kmeans.coordinator.state.lifecycle import read_progress
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.request_fences import check_request_session
@@ -28,7 +28,7 @@ PLANNING_SECONDS, TRANSACTION_BYTES = 0.5, 2**18
 
 @dataclass(frozen=True)
 class StagingChange:
-    """The writes of one request. They change only stagings and request fences, and end no validation."""
+    """The writes of one request. They change only stagings, request fences and ADMISSION_KEY, and end no validation."""
 
     records: Records = field(default_factory=dict)
     conditions: Mapping[str, int] = field(default_factory=dict)
@@ -120,10 +120,12 @@ class UploadQueue:
 
     async def _write_changes(self, requests: Sequence[_Request]) -> None:
         catalog, progress = self._context.catalog, await read_progress(self._context, requests[0].job_id)
+        admission = {ADMISSION_KEY: self._context.view.admission_revision}
         changes = await self._plan_changes(progress, requests)
         records = {key: record for each in changes.values() for key, record in each.records.items()}
         conditions = {key: revision for each in changes.values() for key, revision in each.conditions.items()}
-        if not records or await catalog.write_job(progress.job, progress.revision, records, conditions):
+        fence = conditions | admission if ADMISSION_KEY in records else conditions
+        if not records or await catalog.write_job(progress.job, progress.revision, records, fence):
             for request, change in changes.items():
                 request.record_end(change.error)
             return

@@ -32,6 +32,7 @@ from coded_kmeans.coordinator.handlers.admission import (
 from coded_kmeans.coordinator.handlers.upload_queue import StagingChange, UploadQueue
 from coded_kmeans.coordinator.maintenance.losses import find_lost_objects
 from coded_kmeans.coordinator.maintenance.validation import list_blocked_validations, plan_validations
+from coded_kmeans.coordinator.state.catalog import ADMISSION_KEY
 from coded_kmeans.coordinator.state.lifecycle import (
     check_before_cutoff,
     get_viewed_progress,
@@ -131,7 +132,7 @@ class UploadService:
         records: dict[str, object | None] = {each.format_key(): None for each in tombstones[:-RETAINED_TOMBSTONE_COUNT]}
         replaced = progress.find_staging(holder, upload.name)
         records |= {staging.format_key(): staging, **(discard_staging(replaced) if replaced else {})}
-        return StagingChange(records | fence.create_records(), fence.conditions)
+        return StagingChange(records | fence.create_records() | {ADMISSION_KEY: True}, fence.conditions)
 
     def _create_plan(self, progress: JobProgress, staging: Staging, is_resumed: bool) -> UploadPlan:
         """Include the encodings that are being validated, or else those that a quorum holds."""

@@ -56,8 +56,8 @@ class JobMaintenance:
             if progress.job.ended_at is None and not has_current_shape(context, progress.job):
                 # Only a store that has lost writes has one, and no response has confirmed that state.
                 await lifecycle.fail_job_for_loss(context, progress, "its groups were replaced by a reconfiguration")
-            elif progress.job.state == "open":
-                await self._advance_open_job(progress)
+            elif progress.job.keeps_complete_uploads:
+                await self._advance_unsealed_job(progress)
         if context.view.is_reconciled and (elapsed_seconds := self._loop.time() - self._scanned_at) >= SCAN_SECONDS:
             self._scanned_at += elapsed_seconds
             staged_names = list(context.registry.staged_names)
@@ -71,9 +71,9 @@ class JobMaintenance:
                 "abandoned", context.registry.location_bitmaps.keys() & context.registry.abandoned_names
             )
 
-    async def _advance_open_job(self, progress: JobProgress) -> None:
+    async def _advance_unsealed_job(self, progress: JobProgress) -> None:
         await acknowledge_uploads(self._context, progress)
-        if progress.job.is_closed and not progress.awaited_stagings:
+        if progress.job.state == "open" and progress.job.is_closed and not progress.awaited_stagings:
             await lifecycle.seal_closed_job(self._context, progress)
 
     def _list_unused_names(self, staged_names: list[str]) -> set[str]:

@@ -154,9 +154,10 @@ def _compute_revocation_id(staging: Staging) -> str:
 async def acknowledge_uploads(context: Context, progress: JobProgress) -> None:
     """In one transaction, replace the stagings whose validated segments Q workers each hold by their manifests.
 
-    The upload of a removed holder is discarded.
+    The upload of a removed holder is discarded. A cancelled job gets its manifests too: without them, a recovery would
+    need the staged shares, which no repair restores.
     """
-    stagings, finished = progress.validating_stagings, progress.finished_validations
+    stagings, finished = progress.complete_stagings, progress.finished_validations
     if removed := next(
         (each for each in stagings if _compute_revocation_id(each) in context.view.revocation_ids), None
     ):

@@ -13,6 +13,7 @@ from coded_kmeans.api.configuration import ConfigurationError
 from coded_kmeans.api.records import JobRecord, decode_record, encode_record
 from coded_kmeans.api.signed_configuration import decode_configuration, encode_configuration
 from coded_kmeans.coordinator.state.catalog import (
+    ADMISSION_KEY,
     CONFIGURATION_KEY,
     COORDINATOR_PREFIX,
     GENERATION_KEY,
@@ -43,7 +44,7 @@ POLL_SECONDS = 0.05
 VERSION_READ_LIMIT = 4
 """Of concurrent reads of VERSION_KEY. The background loops leave one for a request, which then waits for no other."""
 _CLUSTER_RANGES = (
-    *map(KeyRange.from_key, (VERSION_KEY, GENERATION_KEY, PLACEMENT_KEY, CONFIGURATION_KEY)),
+    *map(KeyRange.from_key, (VERSION_KEY, GENERATION_KEY, PLACEMENT_KEY, CONFIGURATION_KEY, ADMISSION_KEY)),
     *map(KeyRange, (JOB_PREFIX, PENDING_AUDIT_PREFIX, TOMBSTONE_PREFIX, REVOCATION_PREFIX, READMISSION_PREFIX)),
     *map(KeyRange, (LEASE_PREFIX, COORDINATOR_PREFIX)),
 )
@@ -94,6 +95,7 @@ class MetadataView:
         self.stored_jobs: dict[str, JobProgress] = {}
         self.tombstones: dict[str, int] = {}
         """The revision of each deleted job's tombstone."""
+        self.admission_revision = 0
         self.revocation_ids: list[str] = []
         self.readmission_ids: list[str] = []
         self.pending_audit_entries: dict[str, Entry] = {}
@@ -293,6 +295,7 @@ class MetadataView:
         self.generation, self.generation_revision = _decode_generation(snapshot)
         self.stored_jobs = {progress.job.job_id: progress for progress in ordered}
         self.tombstones = {job_id: revision for job_id, (_, revision) in tombstones.items()}
+        self.admission_revision = admission.revision if (admission := snapshot.get_entry(ADMISSION_KEY)) else 0
         self.revocation_ids, self.readmission_ids = list(revocations), list(readmissions)
         self.peer_certificates.add_revocations(revocations)
         self.leases = {resource: Lease(*lease) for resource, lease in leases.items()}

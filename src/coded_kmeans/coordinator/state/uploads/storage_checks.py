@@ -11,17 +11,19 @@ from coded_kmeans.api.upload_requests import FULL_DISKS_CAUSE
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.job_records import JobRecords
 from coded_kmeans.coordinator.state.participants import select_participants
+from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX
 from coded_kmeans.coordinator.state.uploads.staging import Staging, parse_staging_id
 from coded_kmeans.errors import RefusedError
 from coded_kmeans.mpc.runtime.messages import build_bitmap, decode_bitmap
 from coded_kmeans.planning.sizing import count_batches, count_result_bytes
+from coded_kmeans.planning.start_disk import count_start_bytes
 
 INVENTORY_WAIT_SECONDS = 5.0
 """A worker's receipt may reach the client before its inventory change reaches the coordinator."""
 
 
 def count_pending_result_bytes(records: JobRecords, group_index: int, added_row_count: int = 0) -> int:
-    """Return the space that the job's remaining iterations need on each worker, with `added_row_count` more rows."""
+    """Return each worker's space for the start and the remaining iterations, with `added_row_count` more rows."""
     job, layout = records.job, records.layout
     row_count = added_row_count + sum(count for (_, index), count in records.row_counts.items() if index == group_index)
     if not row_count:
@@ -32,7 +34,13 @@ def count_pending_result_bytes(records: JobRecords, group_index: int, added_row_
     segment_block_count = min(layout.count_blocks(job.segment_row_count), job.batch_block_limit)
     batch_count = count_batches(block_count, segment_block_count, job.batch_block_limit)
     iteration_count = job.parameters.iteration_count - job.committed_iteration
-    return count_result_bytes(layout, block_count, batch_count, iteration_count)
+    byte_count = count_result_bytes(layout, block_count, batch_count, iteration_count)
+    if group_index == HOME_GROUP_INDEX and not (job.initial_centers or job.committed_iteration):
+        # The other groups get about as many of the added rows.
+        job_row_count = records.row_counts.total() + added_row_count * records.cluster.group_count
+        added_count = job.warm_start.added_cluster_count if job.warm_start else None
+        byte_count += count_start_bytes(layout, job.batch_block_limit, max(job_row_count, 1), upload_count, added_count)
+    return byte_count
 
 
 def count_staged_rows(stagings: Iterable[Staging], group_index: int) -> int:
