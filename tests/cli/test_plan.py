@@ -168,7 +168,12 @@ def test_table_shows_units(runner):
         (("--loop-microseconds-per-frame", "nan"), "--loop-microseconds-per-frame"),
         (("--paused-workers", 4), "at most 3 paused workers"),
         (("--operators", 7), "at least 8 operators"),
-        (("--rows", 10**12, "--worker-memory", 1), "batches per pass"),
+        (("--rows", 10**12, "--worker-memory", 1), "batches, and the limit is 50000"),
+        (("--rows", 2 * 10**6, "--clusters", 64, "--worker-memory", 1), "batches, and the limit is 50000"),
+        (
+            ("--rows", 4 * 10**5, "--holders", 1, "--clusters", 64, "--worker-memory", 1),
+            "one upload to this job is limited",
+        ),
     ],
 )
 def test_plan_refuses_an_invalid_job(runner, arguments, expected):

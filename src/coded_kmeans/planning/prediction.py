@@ -7,7 +7,6 @@ from typing import Literal, NamedTuple, TypeAlias
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.errors import InvalidInputError
-from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.planning import sizing
 from coded_kmeans.planning.engines import ENGINE_MEMORY_BYTES
 from coded_kmeans.planning.timing import Attempts, Machine, Pauses, Resource, count_bytes, count_paused_workers
@@ -178,7 +177,7 @@ def predict_job(
 ) -> Prediction:
     """Raise InvalidInputError if the job would be refused. By default, each worker has its own operator."""
     cluster, layout, row_count = workload.cluster, workload.layout, sum(workload.holder_row_counts)
-    check_job_limits(workload.parameters, cluster.group, row_count)
+    workload.check_limits()
     pauses = create_pauses(cluster, paused_count)
     inter_operator_fraction = _compute_inter_operator_fraction(cluster, operator_count)
     job, batch_count = JobAttempts(workload), sum(workload.batches.values())

@@ -10,6 +10,7 @@ import msgspec
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.frames import MESSAGE_OVERHEAD_BYTES
+from coded_kmeans.api.records import describe_excess_batches
 from coded_kmeans.api.tasks import (
     AssignTask,
     JobTask,
@@ -24,6 +25,7 @@ from coded_kmeans.api.tasks import (
 )
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.layout import ShareLayout
+from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.release import choose_release_rule
 from coded_kmeans.lloyd.seeding.plan import SeedingPlan, count_sampled_rows
@@ -41,8 +43,7 @@ from coded_kmeans.planning.programs import build_program
 from coded_kmeans.planning.seeding import choose_masks, choose_perturbed_center_count, choose_round_count
 from coded_kmeans.planning.timing import Attempts
 from coded_kmeans.planning.uplinks import limit_lane_count
-
-MAXIMUM_BATCH_COUNT = 1_000_000
+from coded_kmeans.planning.upload_limits import bound_batch_count, check_upload_rows
 
 
 def _add_framing(cost: Cost) -> Cost:
@@ -85,13 +86,21 @@ class Workload:
     def _segment_block_count(self) -> int:
         return sizing.choose_segment_block_count(self.layout, self._block_limit)
 
+    def check_limits(self) -> None:
+        """Raise InvalidInputError if a coordinator would refuse the job, or one upload of each holder."""
+        cluster, layout, row_counts = self.cluster, self.layout, self.holder_row_counts
+        check_job_limits(self.parameters, cluster.group, sum(row_counts))
+        plan = self._plan_masks()
+        block_count = plan.segment_block_count if isinstance(plan, LeaderMaskPlan) else self._segment_block_count
+        segment_row_count = block_count * layout.group.block_row_count
+        sizes = sum(row_counts), len(row_counts), segment_row_count, self._block_limit
+        if reason := describe_excess_batches(bound_batch_count(layout, cluster.group_count, *sizes)):
+            raise InvalidInputError(reason)
+        check_upload_rows(max(row_counts), segment_row_count)
+
     @cached_property
     def batches(self) -> Mapping[int, int]:
         """The number of a pass's batches of each block count."""
-        if self.block_count > MAXIMUM_BATCH_COUNT * self._block_limit:
-            raise InvalidInputError(
-                f"a group would have more than {MAXIMUM_BATCH_COUNT} batches per pass; add workers or worker memory"
-            )
         segment_block_count = min(self._segment_block_count, max(self.holder_block_counts))
         batch_count = sizing.count_batches(
             self.block_count, segment_block_count, self._block_limit, self._job_lane_count
@@ -159,14 +168,17 @@ class Workload:
         cost = sizing.predict_validation_cost(self.layout, -(-block_count // attempt_count))
         return {_add_framing(cost): attempt_count}
 
-    def count_masks(self) -> tuple[MaskPlan | None, int, int]:
-        """Return the masks' plan, the objects that the job needs, and how many fit. Without a budget, all do."""
+    def _plan_masks(self) -> MaskPlan | None:
         cluster, layout, block_limit, lane_count = self.cluster, self.layout, self._block_limit, self._job_lane_count
         resources = Resources(self.uplink_bytes_per_second, self.lane_count)
         sizes = self._segment_block_count, lane_count
         if not (uses_leader_masks := prefers_leader_masks(cluster, layout, block_limit, *sizes, resources)):
             block_limit = choose_masked_block_limit(cluster, layout, block_limit, lane_count)
-        if (plan := plan_masks(cluster, layout, block_limit, *sizes, uses_leader_masks)) is None:
+        return plan_masks(cluster, layout, block_limit, *sizes, uses_leader_masks)
+
+    def count_masks(self) -> tuple[MaskPlan | None, int, int]:
+        """Return the masks' plan, the objects that the job needs, and how many fit. Without a budget, all do."""
+        if (plan := self._plan_masks()) is None:
             return None, 0, 0
         batches = self._list_batches(plan)
         pass_count = sum(plan.count_batch_objects(block_count) * count for block_count, count in batches.items())

@@ -13,13 +13,11 @@ from coded_kmeans.coordinator.state.uploads.storage_checks import (
 )
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_job_limits
-from coded_kmeans.planning.sizing import count_batches
+from coded_kmeans.planning.upload_limits import bound_batch_count, check_upload_rows
 
 UPLOAD_CAPACITY = 8192
 """Per job. A holder may use as many as remain for the others, so at most half."""
 MAXIMUM_UNFINISHED_COUNT = 64
-MAXIMUM_UPLOAD_SEGMENTS = 4096
-"""Keeps a manifest within one metadata value."""
 
 
 def check_minimums(progress: JobProgress, holder: str, upload: BeginUpload) -> None:
@@ -48,16 +46,6 @@ def check_exclusivity(progress: JobProgress, holder: str, upload: BeginUpload) -
             )
 
 
-def _bound_batch_count(progress: JobProgress, row_count: int, upload_count: int) -> int:
-    """Return an upper bound for the largest batches of `plan_batches`. Each upload pads a block, each group a batch."""
-    job, layout = progress.job, progress.layout
-    block_count, segment_block_count = (
-        layout.count_blocks(row_count) + upload_count - 1,
-        layout.count_blocks(job.segment_row_count),
-    )
-    return count_batches(block_count, segment_block_count, job.batch_block_limit) + progress.cluster.group_count - 1
-
-
 def check_admission(progress: JobProgress, holder: str, upload: BeginUpload) -> None:
     """Compare `upload` with the job's other uploads. One that is being validated counts as if it were valid."""
     check_minimums(progress, holder, upload)
@@ -69,10 +57,10 @@ def check_admission(progress: JobProgress, holder: str, upload: BeginUpload) -> 
     row_count -= lost.row_count if lost else 0
     check_job_limits(job.parameters, progress.layout.group, row_count)
     upload_count = len(progress.manifests) + len(validating) + (not lost)
-    if reason := describe_excess_batches(_bound_batch_count(progress, row_count, upload_count)):
+    sizes = row_count, upload_count, job.segment_row_count, job.batch_block_limit
+    if reason := describe_excess_batches(bound_batch_count(progress.layout, progress.cluster.group_count, *sizes)):
         raise InvalidInputError(f"upload {name!r}: {reason}")
-    if upload.row_count > (row_limit := MAXIMUM_UPLOAD_SEGMENTS * job.segment_row_count):
-        raise InvalidInputError(f"one upload to this job is limited to {row_limit} rows; split it into several")
+    check_upload_rows(upload.row_count, job.segment_row_count)
     if (unfinished_count := sum(each.holder == holder for each in stagings)) >= MAXIMUM_UNFINISHED_COUNT:
         raise InvalidInputError(
             f"holder {holder!r} has reached the limit of {MAXIMUM_UNFINISHED_COUNT} unfinished uploads to job "
