@@ -45,6 +45,9 @@ class SimulatedEngineProcess:
             raise UnavailableError("the engine process has exited")
         return self._connection
 
+    def poll_is_active(self):
+        return True
+
     def pass_socket(self, lane, lane_socket):
         if self.loop.is_killed:
             lane_socket.close()

@@ -1,7 +1,7 @@
 """The traffic of repairs after a site has lost its disks."""
 
 import dataclasses
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from unittest import mock
 
 import numpy as np
@@ -10,10 +10,12 @@ from msgspec.structs import replace
 
 from coded_kmeans.api.sites import Site, SiteHost
 from coded_kmeans.api.tasks import RepairTask
+from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.scheduling.repair_pacing import BURST_SECONDS
 from coded_kmeans.worker.attempt import WorkerAttempt
 from tests.simulation.recovery import start_recovery_cluster
 from tests.simulation.scenario import draw_scenario
+from tests.status.test_simulated import partition_workers
 
 SITE_SIZE, GROUP_SIZE, UPLOAD_COUNT = 2, 8, 9
 WIPED_INDEXES = range(GROUP_SIZE - SITE_SIZE, GROUP_SIZE)
@@ -102,3 +104,22 @@ def test_repair_beside_a_running_job_uses_at_most_a_tenth_of_the_uplink():
     byte_count = sum(size for _, size in frames)
     assert seconds > 3 * BURST_SECONDS
     assert 0.03 < byte_count / (seconds + BURST_SECONDS) / UPLINK_BYTES_PER_SECOND < 0.1
+
+
+@pytest.mark.parametrize("fault", ["partition", "pause"])
+def test_repair_has_no_rate_limit_once_a_running_attempt_needs_it_for_its_quorum(fault):
+    with start_cluster() as (cluster, job_id, _), ExitStack() as faults:
+        wipe_site(cluster)
+        with mock.patch("coded_kmeans.coordinator.scheduling.repair_pacing.BURST_SECONDS", 0.0):
+            registry = cluster.coordinators[0].service._context.registry
+            if fault == "partition":
+                faults.enter_context(partition_workers(cluster, [0], [2]))
+            with mock.patch.object(GroupDriver, "_can_start", return_value=False):
+                cluster.call("admin", "seal_job", job_id)
+                for index in WIPED_INDEXES:
+                    cluster.workers[index].start()
+                cluster.advance_time(5)
+            if fault == "pause":
+                cluster.workers[0].loop.pause()
+            cluster.run_until(lambda: registry.attempt_handlers)
+            assert wait_for_rows(cluster) < 15

@@ -1,11 +1,15 @@
 """The status and the metrics of simulated clusters, in which each worker is a site."""
 
 import contextlib
+import itertools
 import logging
+import re
+from unittest import mock
 
+import msgspec
 import pytest
 
-from coded_kmeans.api.control import DeleteRecords
+from coded_kmeans.api.control import HUNG_MESSAGE, DeleteRecords
 from coded_kmeans.evaluation.reports import summarize_tasks
 from tests.simulation.recovery import start_recovery_cluster
 
@@ -125,3 +129,65 @@ def test_stale_generation_is_not_logged_as_a_disk_fault(caplog):
         cluster.advance_time(1)
     (record,) = [each for each in caplog.records if "uses generation 0" in each.getMessage()]
     assert record.levelno == logging.INFO and "disk" not in record.getMessage()
+
+
+def test_disks_that_fail_in_an_idle_cluster_are_named_and_count_in_the_margin():
+    with start_recovery_cluster() as cluster:
+        with cluster.disks[1].enter_state("read-only"), cluster.disks[2].enter_state("hung writes"):
+            cluster.disks[3].full_count += 1
+            with mock.patch.object(cluster.disks[4], "get_free_bytes", return_value=2**20):
+                cluster.advance_time(30)
+                status = cluster.call("admin", "get_cluster_status")
+            causes = {1: "Read-only", 2: HUNG_MESSAGE, 3: "No space", 4: "1 MiB are free"}
+            assert status.write_errors.keys() == causes.keys() and status.quorum_margins == (-2,)
+            assert all(cause in status.write_errors[index] for index, cause in causes.items())
+            cluster.disks[3].full_count -= 1
+        cluster.advance_time(10)
+        status = cluster.call("admin", "get_cluster_status")
+        assert (status.write_errors, status.quorum_margins) == ({}, (1,))
+
+
+@pytest.mark.parametrize(("skew_seconds", "step_seconds"), [(-3600, 0), (3600, 0), (0, -3600)])
+def test_estimate_does_not_depend_on_the_clock_of_the_coordinator(skew_seconds, step_seconds):
+    with start_recovery_cluster() as cluster:
+        cluster.coordinators[0].clock_skew_seconds = skew_seconds
+        job_id, estimates = cluster.create_job(iteration_count=8), []
+        cluster.fabric.latency_seconds = 0.05
+        cluster.call("admin", "seal_job", job_id)
+        while not (status := cluster.get_status(job_id)).ended_at:
+            if status.committed_iteration >= 2:
+                cluster.coordinators[0].clock_skew_seconds = skew_seconds + step_seconds
+                estimates += [status.estimated_finish] * (status.committed_iteration < 8)
+            cluster.advance_time(1)
+        assert len(estimates) > 10 and None not in estimates
+        assert max(abs(each - status.ended_at) for each in estimates) < 0.15 * (status.ended_at - status.sealed_at)
+
+
+def test_delayed_heartbeats_are_no_clock_skew():
+    with start_recovery_cluster() as cluster:
+        cluster.workers[1].clock_skew_seconds, clock = -30, cluster.coordinators[0].service._context.clock
+        handle_message = (registry := clock._registry)._handle_message
+        link, loop = registry.links[0], cluster.coordinators[0].loop
+        cluster.advance_time(2)
+        header = msgspec.msgpack.encode(link.heartbeat)
+        with cluster.block_links(cluster.workers[:1], cluster.coordinators):
+            cluster.advance_time(20)
+            loop.call_soon(handle_message, link, header, b"")  # It has waited behind other data.
+            cluster.advance_time(0.5)
+            assert read_samples(cluster, "clock_skew_seconds") == {("worker 1",): -30}
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_pause_reason_names_only_the_links_of_a_partition(seed):
+    """Worker 1 lacks its inputs, so an attempt stalls and misses messages on healthy links too."""
+    with start_recovery_cluster(seed, group_size=9, threshold=2) as cluster:
+        job_id, reasons = cluster.create_job(iteration_count=20), set()
+        cluster.call("admin", "seal_job", job_id)
+        cluster.run_until(lambda: cluster.count_copies("/commit-"))
+        cluster.disks[1].state_counts.update(["unreadable", "read-only"])
+        with partition_workers(cluster, [5, 6], [7, 8]):
+            for _ in range(25):
+                cluster.advance_time(1)
+                reasons.add(cluster.get_status(job_id).reason or "")
+    links = {tuple(sorted(map(int, each))) for each in re.findall(r"(\d+) -> (\d+)", " ".join(reasons))}
+    assert links and links <= set(itertools.product([5, 6], [7, 8])), reasons

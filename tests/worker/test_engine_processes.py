@@ -1,13 +1,16 @@
 """Real engine processes behind NAT: their start, their failures and their end."""
 
+import asyncio
 import contextlib
+import signal
 import threading
+from unittest import mock
 
 import msgspec
 import psutil
 import pytest
 
-from coded_kmeans.api.config import ClusterConfig, load_config
+from coded_kmeans.api.config import ClusterConfig, WorkerConfig, load_config
 from coded_kmeans.api.sites import Site, SiteHost
 from coded_kmeans.cli.benchmark import measure_job
 from coded_kmeans.client.synthetic import SyntheticData
@@ -16,6 +19,9 @@ from coded_kmeans.cluster.directory import initialize_cluster
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.cluster.readiness import wait_until_ready
 from coded_kmeans.evaluation.pauses import PauseSchedule
+from coded_kmeans.net.tls import TlsNetwork
+from coded_kmeans.worker import engine_process, engine_supervisor
+from coded_kmeans.worker.engine_messages import Configure
 from tests.cli.support import wait_until
 
 ENGINE_COUNTS = 2, 2, 3, 2, 2, 0
@@ -116,3 +122,38 @@ def test_engines_start_for_large_attempts_are_replaced_and_end_with_their_worker
     engines = [engine for worker in workers[1:] for engine in worker.children()]
     cluster.stop()
     assert all(map(has_exited, engines))
+
+
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_starting_engine_is_replaced_only_if_it_does_not_run(tmp_path, monkeypatch, is_slow):
+    """The slow one computes for longer than HUNG_SECONDS before it imports anything."""
+    initialize_cluster(tmp_path, worker_count=4, privacy_threshold=1, fault_threshold=1, holders=["a"])
+    config = load_config(tmp_path / "workers/0/config.toml", WorkerConfig)
+    monkeypatch.setattr(engine_supervisor, "HUNG_SECONDS", 1.0)
+    (tmp_path / "sitecustomize.py").write_text("import time\nwhile time.process_time() < 2: pass\n")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+
+    async def monitor_engine():
+        network = TlsNetwork(config.ca_certificate, config.certificate, config.private_key)
+        process = engine_process.ChildProcess(config, network, 1.0, 0)
+        configuration = Configure(load_config(config.cluster, ClusterConfig), 0, 1)
+        context = mock.Mock(
+            configuration=configuration,
+            key_secret=bytes(32),
+            start_process=lambda index: process,
+            list_revocation_ids=list,
+            get_resident_bytes=int,
+        )
+        supervisor = engine_supervisor.EngineSupervisor(0, context)
+        if not is_slow:
+            process._process.send_signal(signal.SIGSTOP)
+        supervisor._is_needed.set()
+        task = asyncio.create_task(supervisor.supervise_processes())
+        async with asyncio.timeout(60):
+            while not (supervisor.failure_count or supervisor.resident_bytes):
+                await asyncio.sleep(0.05)
+        task.cancel()
+        await asyncio.wait([task])
+        return supervisor.failure_count
+
+    assert asyncio.run(monitor_engine()) == (not is_slow)

@@ -13,6 +13,7 @@ import re
 import secrets
 import shutil
 import struct
+import tempfile
 import threading
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -108,9 +109,11 @@ class ObjectStore:
         self._restore_directory()
         if self._get_reserve_fraction:
             self._reserve.allocate_space()
-        path = self._directory / f"probe{_TEMPORARY_SUFFIX}"
-        self._write_file(path, bytes(_DATA_OFFSET + byte_count), keeps_margin=True)
-        path.unlink()
+        self._check_margin(_DATA_OFFSET + byte_count)
+        with tempfile.TemporaryFile(dir=self._directory) as file:  # It has no name, so it disturbs no backup.
+            file.write(bytes(_DATA_OFFSET + byte_count))
+            file.flush()
+            os.fsync(file.fileno())
 
     def read(self, name: str) -> memoryview | None:
         """Return the read-only, 8-byte aligned data, or None if it is missing, unreadable or damaged.

@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import cast
 
 import msgspec
+import psutil
 
 from coded_kmeans.api.config import WorkerConfig
 from coded_kmeans.net.connection import set_core_count, set_poll_interval
@@ -65,11 +66,20 @@ class ChildProcess:
                 env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
             )
             own_sockets.pop_all()
+        self._usage: tuple[object, ...] = ()
         self._message_socket.setblocking(False)
         self._descriptor_socket.setblocking(False)
 
     async def connect(self) -> Connection:
         return await self._network.connect_socket(self._message_socket, "its engine process", self._identity)
+
+    def poll_is_active(self) -> bool:
+        try:
+            process = psutil.Process(self._process.pid)
+            previous, self._usage = self._usage, (process.cpu_times(), process.num_ctx_switches())
+            return self._usage != previous or process.status() == psutil.STATUS_RUNNING
+        except psutil.Error:  # As under `hidepid`. The handshake has its own timeout.
+            return True
 
     def pass_socket(self, lane: int, lane_socket: LaneSocket) -> None:
         with cast(socket.socket, lane_socket) as tcp_socket, contextlib.suppress(OSError):  # The peer dials again.

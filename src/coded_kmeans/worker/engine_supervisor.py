@@ -18,7 +18,7 @@ import msgspec
 from coded_kmeans.api.control import Decided, EndAttempt, Failed, Plan, WorkerMessage
 from coded_kmeans.api.messages import Message
 from coded_kmeans.api.worker_requests import StageMetrics
-from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.net.diagnostics import describe_exception
 from coded_kmeans.net.interface import Buffer, Connection, LaneSocket
 from coded_kmeans.worker.engine_messages import (
@@ -48,6 +48,9 @@ logger = logging.getLogger(__name__)
 class EngineProcess(Protocol):
     async def connect(self) -> Connection:
         """Return the connection to the process's `EngineService`, or raise CodedKMeansError."""
+
+    def poll_is_active(self) -> bool:
+        """Return whether the process has run since the previous call, or waits for a core."""
 
     def pass_socket(self, lane: int, lane_socket: LaneSocket) -> None:
         """Give `lane_socket` to the process's `Engine`, or close it."""
@@ -87,6 +90,20 @@ class _ForwardedAttempt:
     def cancel_store_calls(self) -> None:
         for task in self.store_tasks:
             task.cancel()
+
+
+async def _connect_process(process: EngineProcess) -> Connection:
+    """A starting process sends no status, and may be slow on a busy host. It is hung only if it does not run."""
+    task, inactive_seconds = asyncio.create_task(process.connect()), 0.0
+    try:
+        while inactive_seconds < HUNG_SECONDS:
+            await asyncio.wait([task], timeout=STATUS_SECONDS)
+            if task.done():
+                return task.result()
+            inactive_seconds = 0.0 if process.poll_is_active() else inactive_seconds + STATUS_SECONDS
+        raise UnavailableError(f"its process has not run for {HUNG_SECONDS:g} seconds")
+    finally:
+        task.cancel()
 
 
 class EngineSupervisor:
@@ -169,7 +186,7 @@ class EngineSupervisor:
 
     async def _monitor_process(self, process: EngineProcess) -> str:
         """Return why the process has failed."""
-        connection, is_closed, context = await process.connect(), asyncio.Event(), self._context
+        connection, is_closed, context = await _connect_process(process), asyncio.Event(), self._context
         connection.start(self._handle_event, is_closed.set)
         connection.send(msgspec.msgpack.encode(context.configuration), context.key_secret)
         commands, self._unsent_commands, self._connection = self._unsent_commands, [], connection

@@ -15,7 +15,7 @@ from coded_kmeans.api.records import is_record_name
 from coded_kmeans.coding.linear_checksum import contradicts_trailer
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.net.interface import Buffer
-from coded_kmeans.storage.objects import ObjectStore
+from coded_kmeans.storage.objects import RESOURCE_ERRNOS, ObjectStore
 from coded_kmeans.storage.reserve import is_disk_full
 from coded_kmeans.worker.disk_threads import DiskThreads
 
@@ -361,17 +361,26 @@ class ShareStore:
         if old_masks := list(filter(is_mask_name, unknown_names)):
             await self._threads.run_operation(lambda: self._objects.delete(old_masks))
 
-    async def _measure_free_bytes(self) -> None:
-        self.free_bytes = await self._threads.run_operation(self._objects.get_free_bytes) + self.mask_bytes
+    def _probe_write(self, failed_write: tuple[str, int] | None) -> tuple[str, int] | None:
+        """Return the successor of `_failed_write`. Call it in a disk thread."""
+        byte_count = min(failed_write[1], MAXIMUM_PROBE_BYTES) if failed_write else 0
+        try:
+            self._objects.probe_write(byte_count)
+        except OSError as error:
+            # Masks yield their space, and a lack of descriptors or memory is no fault of the disk.
+            is_inconclusive = error.errno in RESOURCE_ERRNOS or (is_disk_full(error) and self._mask_sizes)
+            return failed_write if is_inconclusive else (str(error.strerror), byte_count)
+        return None
 
-    async def _probe_writes(self) -> None:
-        """Clear the write error if its cause has ended. No repair is sent to a worker that reports one."""
-        if failed_write := self._failed_write:
-            byte_count = min(failed_write[1], MAXIMUM_PROBE_BYTES)
-            with contextlib.suppress(OSError):
-                await self._threads.run_operation(lambda: self._objects.probe_write(byte_count), is_write=True)
-                if self._failed_write is failed_write:
-                    self._failed_write = None
+    async def _probe_disk(self) -> None:
+        """Measure the free space, and set or clear the write error. No repair is sent to a worker that reports one."""
+        failed_write = self._failed_write
+        free_bytes, outcome = await self._threads.run_operation(
+            lambda: (self._objects.get_free_bytes(), self._probe_write(failed_write)), is_write=True
+        )
+        self.free_bytes = free_bytes + self.mask_bytes
+        if self._failed_write is failed_write:
+            self._failed_write = outcome
 
     async def _scrub_objects(self) -> None:
         if not self._unverified_names:
@@ -390,13 +399,7 @@ class ShareStore:
 
     async def scan_forever(self) -> None:
         """Keep the inventory equal to the readable objects, so that repair replaces the others."""
-        steps = (
-            self._compare_inventory,
-            self._measure_free_bytes,
-            self._probe_writes,
-            self._retry_unreadable_objects,
-            self._scrub_objects,
-        )
+        steps = self._compare_inventory, self._probe_disk, self._retry_unreadable_objects, self._scrub_objects
         while True:
             await asyncio.sleep(SCAN_SECONDS)
             for step in steps:

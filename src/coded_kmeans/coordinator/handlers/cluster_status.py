@@ -6,6 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from coded_kmeans.api.cluster_requests import ClusterStatus
+from coded_kmeans.api.control import RESERVED_DISK_BYTES, Heartbeat
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.state.cluster.leases import SKEW_PREFIX
@@ -23,6 +24,13 @@ def _get_required_peer_bitmap(context: Context, members: tuple[int, ...], expiry
     return (
         valid if valid.bit_count() >= context.cluster.group.quorum else context.registry.get_responsive_bitmap(members)
     )
+
+
+def _describe_disk(heartbeat: Heartbeat) -> str | None:
+    """Return why the worker gets no upload, even if small writes still succeed."""
+    if heartbeat.write_error or heartbeat.free_bytes >= RESERVED_DISK_BYTES:
+        return heartbeat.write_error
+    return f"{heartbeat.free_bytes >> 20} MiB are free for shares, and an upload must leave {RESERVED_DISK_BYTES >> 20}"
 
 
 def get_brief_status(context: Context) -> ClusterStatus:
@@ -73,7 +81,7 @@ async def get_cluster_status(context: Context, peer: Identity, recovery: Recover
         clock_skew_seconds=published_skews | context.clock.measure_skews(),
         unlinked_workers=tuple(sorted(index for each in group_links for index in each.unlinked_workers)),
         write_errors={
-            index: error for index in all_responsive if (error := registry.links[index].heartbeat.write_error)
+            index: error for index in all_responsive if (error := _describe_disk(registry.links[index].heartbeat))
         },
         sites=describe_sites(context, group_links) if peer.role == "admin" else (),
     )

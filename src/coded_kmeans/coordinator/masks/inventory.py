@@ -110,7 +110,7 @@ def measure_supply(context: Context, progress: MaskedJob, plan: MaskPlan, group_
 
 def _predict_usable_count(context: Context, supply: MaskSupply, created_at: float, cutoff: float) -> float:
     """Return the usable objects at `cutoff`, if the preparation continues at its recent rate."""
-    now, registry, loop_time = context.clock.get_local_time(), context.registry, asyncio.get_running_loop().time()
+    now, registry, loop_time = context.clock.estimate_time(), context.registry, asyncio.get_running_loop().time()
     window_seconds = max(min(RATE_WINDOW_SECONDS, now - created_at, loop_time - registry.started_at), 1.0)
     names = (*supply.complete_names, *supply.degraded_names)
     rate = sum(registry.mask_names[name] > loop_time - window_seconds for name in names) / window_seconds

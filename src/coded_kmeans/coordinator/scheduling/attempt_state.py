@@ -22,7 +22,7 @@ Nothing is decided while collecting, and no output of a failed attempt is used. 
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple, TypeAlias
 
@@ -52,6 +52,10 @@ COLLECTION_SECONDS = 1.0
 VERDICT_COUNT = SURPLUS_COUNT + 1
 """Every worker decodes a validation's verdict, and one whose copy of it is corrupted must not reject the upload."""
 REPORTED_LINK_COUNT = 8
+
+
+def format_links(links: Sequence[tuple[int, int]]) -> str:
+    return ", ".join(f"{sender} -> {receiver}" for sender, receiver in links[:REPORTED_LINK_COUNT])
 
 
 class Received(NamedTuple):
@@ -259,6 +263,7 @@ class AttemptState:
             )
         if not links:
             return Failure("stalled", f"group {group_index} made no progress")
-        names = ", ".join(f"{workers[sender]} -> {workers[to]}" for sender, to in links[:REPORTED_LINK_COUNT])
-        reason = f"group {group_index} cannot agree: {len(links)} links between workers fail, such as {names}"
+        # A sender may itself wait for another worker, for its disk or for its engine.
+        names = format_links([(workers[sender], workers[receiver]) for sender, receiver in links])
+        reason = f"group {group_index} cannot agree: messages are missing on {len(links)} links, such as {names}"
         return Failure("stalled", reason, names_links=True)

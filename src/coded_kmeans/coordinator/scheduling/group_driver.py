@@ -1,8 +1,12 @@
 """Runs the tasks of one group while this coordinator holds the group's lease."""
 
 import asyncio
+import contextlib
+import dataclasses
+import functools
 import itertools
 import logging
+import operator
 from collections.abc import Sequence
 from typing import cast
 
@@ -29,6 +33,7 @@ from coded_kmeans.coordinator.state import lifecycle, warm_start
 from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX, TaskKey, TaskResult
 from coded_kmeans.coordinator.state.progress import ReadyTask
 from coded_kmeans.coordinator.state.results import get_writable_bitmap, write_while_running
+from coded_kmeans.coordinator.status.links import describe_failing_links, inspect_group_links
 from coded_kmeans.coordinator.waiting import (
     POLL_SECONDS,
     ChangeSignal,
@@ -87,7 +92,8 @@ class GroupDriver:
         self._early_keys: set[TaskKey] = set()
         """The batches that still lack their centers, and have been started. Each starts early only once."""
         self._start_times: dict[TaskKey, float] = {}
-        """When each running task first had its centers and its memory."""
+        """The event loop's time at which each running task first had its centers and its memory."""
+        self._blocking_priority = contextlib.ExitStack()
 
     async def run(self) -> None:
         await retry_until_available(self._context.suspects.refresh)
@@ -125,6 +131,19 @@ class GroupDriver:
             for attempt in masked_batches:
                 attempt.state.is_group_busy = bool(advancing - {attempt})
 
+    def _prioritize_awaited_inputs(self) -> None:
+        """An attempt waits for a repair if pauses or failing links leave no quorum of the workers with its inputs."""
+        self._blocking_priority.close()
+        context, locations = self._context, self._context.registry.location_bitmaps
+        workers = build_bitmap(context.list_usable_workers(self._group_index))
+        inputs = [self._ready[key].task.inputs for key in self._attempts if key in self._ready]
+        if inputs := [names for names in inputs if any(workers & ~locations.get(name, 0) for name in names)]:
+            workers &= ~build_bitmap(inspect_group_links(context, self._group_index).unlinked_workers)
+        for names in inputs:
+            holders = functools.reduce(operator.and_, (locations.get(name, 0) for name in names), workers)
+            if holders.bit_count() < context.cluster.group.quorum:
+                self._blocking_priority.enter_context(self._repairer.prioritize(names, is_blocking=True))
+
     async def _fail_jobs_without_source(self) -> None:
         for progress in list(self._context.view.jobs.values()):
             if reason := warm_start.describe_missing_source(self._context, progress):
@@ -154,6 +173,7 @@ class GroupDriver:
         for key, attempt in self._attempts.items():
             attempt.state.has_avoidable_link = key in ready and self._has_avoidable_link(ready[key], attempt)
         self._update_masked_batches()
+        self._prioritize_awaited_inputs()
         stalled_job_ids = {key.job_id for key in self._context.stalls}
         for key, task in sorted(ready.items(), key=lambda item: item[0].job_id in stalled_job_ids):
             if key in self._waiting and self._has_capacity(key, ready) and self._has_quorums(task):
@@ -202,7 +222,7 @@ class GroupDriver:
         """Return `ready`, with its centers if it lacks them and they exist now."""
         ready = self._ready.get(ready.key, ready) if ready.lacks_centers else ready
         if not ready.lacks_centers:
-            self._start_times.setdefault(ready.key, self._context.clock.get_local_time())
+            self._start_times.setdefault(ready.key, self._loop.time())
         return ready
 
     async def _wait_for_centers(self, ready: ReadyTask) -> ReadyTask:
@@ -418,7 +438,8 @@ class GroupDriver:
                 ready = self._refresh_task(ready)
                 if isinstance(outcome, Success):
                     self._faults.record_success(policy, chosen)
-                    timing = row_count, self._start_times[key], context.clock.get_local_time()
+                    finished_at = context.clock.estimate_time()
+                    timing = row_count, finished_at - (self._loop.time() - self._start_times[key]), finished_at
                     await self._record_result(
                         TaskResult(
                             key,
@@ -432,6 +453,8 @@ class GroupDriver:
                         result_keys,
                     )
                     return
+                if outcome.names_links and (reason := describe_failing_links(context, self._group_index)):
+                    outcome = dataclasses.replace(outcome, reason=reason)
                 logger.warning("%s: attempt abandoned: %s", key, outcome.reason)
                 if outcome.kind == "stalled":
                     self._links.record_stall(disconnected)

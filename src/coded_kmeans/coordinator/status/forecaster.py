@@ -72,12 +72,12 @@ class Forecaster:
                 self._forecasts[job_id] = await self._create_forecast(progress)
             forecast, plan = self._forecasts[job_id]
             site_count = _count_absent_sites(context, row_holders.get(job_id, 0))
-            forecast.record_absent_sites(context.clock.get_local_time(), site_count)
+            forecast.record_absent_sites(now := context.clock.estimate_time(), site_count)
             forecast.record_results(progress.list_effective_results())
             masked_pass_count = self._count_masked_passes(progress, plan, forecast.uses_masks) if plan else 0
-            seconds = forecast.predict_remaining_seconds(context.clock.get_local_time(), masked_pass_count)
+            seconds = forecast.predict_remaining_seconds(now, masked_pass_count)
             if seconds is not None:
-                finish_times[job_id] = context.get_time() + seconds
+                finish_times[job_id] = now + seconds
         context.finish_times.clear()
         context.finish_times.update(finish_times)
 

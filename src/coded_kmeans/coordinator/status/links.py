@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.scheduling.attempt_state import format_links
 
 
 class GroupLinks(NamedTuple):
@@ -15,6 +16,7 @@ class GroupLinks(NamedTuple):
     unlinked_workers: list[int]
     """One end of every failing link. The other usable members can all reach each other."""
     quorum_margin: int
+    """A worker that cannot store shares counts as lost, like an unlinked one."""
 
 
 def _unpack_bitmaps(bitmaps: Iterable[bytes], workers: list[int]) -> NDArray[np.bool_]:
@@ -48,8 +50,17 @@ def inspect_group_links(context: Context, group_index: int) -> GroupLinks:
     is_failing = ~is_connected | (is_silent & (is_silent | is_missing).T)
     is_failing = (is_failing | is_failing.T) & ~np.eye(len(workers), dtype=np.bool_)
     unlinked_workers = [workers[index] for index in _cover_links(is_failing)]
-    margin = len(workers) - len(unlinked_workers) - context.cluster.group.quorum
+    writable_workers = {index for index, each in zip(workers, heartbeats, strict=True) if not each.write_error}
+    margin = len(writable_workers.difference(unlinked_workers)) - context.cluster.group.quorum
     return GroupLinks(np.array(workers, np.intp)[np.argwhere(is_failing)], unlinked_workers, margin)
+
+
+def describe_failing_links(context: Context, group_index: int) -> str | None:
+    """Return the reason of a stall, unless the heartbeats show no failing link."""
+    links = inspect_group_links(context, group_index).failing_links.tolist()
+    if not (links := [(first, second) for first, second in links if first < second]):
+        return None
+    return f"group {group_index} cannot agree: {len(links)} links between workers fail, such as {format_links(links)}"
 
 
 def inspect_links(context: Context) -> list[GroupLinks]:

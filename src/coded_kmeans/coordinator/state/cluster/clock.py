@@ -44,10 +44,10 @@ class ClusterClock:
         offsets, now = self._registry.clock_offsets, self._loop.time()
         return {index: now + offsets[index] for index in workers if index in offsets}
 
-    def _add_delay(self, worker_index: int, time: float, local_time: float) -> float:
-        """Add the measured delay of the worker's heartbeat, and the unmeasured one as far as `local_time` shows it."""
+    def _add_delay(self, worker_index: int, time: float, reference_time: float) -> float:
+        """Add the measured delay of the worker's heartbeat, and the unmeasured one up to `reference_time`."""
         time += self._registry.heartbeat_delays.get(worker_index, 0.0)
-        return min(max(time, local_time), time + self._registry.delay_margins.get(worker_index, 0.0))
+        return min(max(time, reference_time), time + self._registry.delay_margins.get(worker_index, 0.0))
 
     def _find_bound(self, workers: Sequence[int], is_upper: bool) -> float | None:
         """Return None if the known clocks of `workers` and the local one are not a majority."""
@@ -71,6 +71,10 @@ class ClusterClock:
             raise UnavailableError("too few workers have reported their clocks to determine the time")
         return bound
 
+    def estimate_time(self) -> float:
+        """As `get_time`, for timings and predictions. They use the local clock while too few others are known."""
+        return self._find_bound(self._list_members(), is_upper=True) or self.get_local_time()
+
     def has_time_passed(self, timestamp: float) -> bool:
         """Return whether the lower bound, from the responsive workers only, is known and has reached `timestamp`."""
         bound = self._find_bound(self._registry.get_responsive_workers(self._list_members()), is_upper=False)
@@ -88,7 +92,8 @@ class ClusterClock:
         except UnavailableError:
             return {}
         workers = self._registry.get_responsive_workers(sorted(self._registry.links))
-        times = {f"worker {index}": time for index, time in self._read_worker_clocks(workers).items()}
+        clocks = self._read_worker_clocks(workers)
+        times = {f"worker {index}": self._add_delay(index, time, now) for index, time in clocks.items()}
         times[self.name] = self.get_local_time()
         return {name: round(time - now) for name, time in times.items() if abs(time - now) > REPORTED_SKEW_SECONDS}
 
