@@ -9,10 +9,13 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
+from coded_kmeans.api.config import ClusterConfig, load_config
 from coded_kmeans.api.requests import ChangeJob
 from coded_kmeans.cli.output.job_status import list_progress_rows
+from coded_kmeans.cluster.directory import initialize_cluster
 from coded_kmeans.cluster.enrollment import create_requests, install_certificates, sign_requests
 from coded_kmeans.cluster.launcher import LocalCluster
+from coded_kmeans.coordinator.recovery.snapshot import Snapshot, write_snapshot
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.net.handshake import PROTOCOL_VERSION
 from tests.cli.support import SMALL_CLUSTER, wait_until
@@ -92,3 +95,13 @@ def test_cluster_with_etcd_runs_on_requested_certificates_and_restarts_a_killed_
         runner.run_command("cluster", "down", "cluster")
         assert process.wait(30) == 0 and get_worker_pid() is None
     runner.assert_no_leftovers()
+
+
+@pytest.mark.parametrize("command", ["backup", "restore"])
+def test_metadata_commands_refuse_the_configuration_of_a_worker(runner, command):
+    directory = runner.directory / "cluster"
+    initialize_cluster(directory, worker_count=4, privacy_threshold=1, fault_threshold=1, holders=["a"])
+    cluster = load_config(directory / "cluster.toml", ClusterConfig)
+    write_snapshot(runner.directory / "snapshot", Snapshot(cluster.cluster_id, {}))
+    error = runner.read_error("metadata", command, "snapshot", "--config", directory / "workers/0/config.toml")
+    assert "is not a coordinator's configuration" in error and not list(directory.rglob("*.sqlite"))

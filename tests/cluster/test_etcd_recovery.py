@@ -271,6 +271,24 @@ def test_member_of_an_earlier_release_stays_stopped_if_its_export_fails_but_not_
     assert "key" in assert_one_store(cluster)
 
 
+def test_first_host_of_an_upgrade_repeats_neither_its_export_nor_its_archive_after_their_deletion(cluster):
+    cluster.write_keys("key")
+    kill_members(cluster)
+    directory = cluster.launcher.directory / "metadata"
+    (directory / "bootstrapped").write_text("")
+    with cluster.hide_members(1, 2):
+        cluster.launcher.start(detach=False)  # It returns while the member waits for the other hosts.
+    cluster.resume_members(1, 2)
+    cluster.write_keys("key")
+    (directory / "0/before-upgrade.audit").unlink()
+    cluster.kill_member(0)
+    with cluster.hide_members(1, 2):
+        cluster.launcher.start(detach=False)
+    assert "key" in assert_one_store(cluster)
+    assert not (directory / "0/before-upgrade.audit").exists()
+    assert not (cluster.load_member(0).data_directory / "before-upgrade").exists()
+
+
 def test_member_with_the_latest_transaction_and_other_contents_rejoins(cluster, monkeypatch, short_member_timeout):
     """Whether real histories diverge like that depends on the elections, so member 0 only reports another value."""
     cluster.write_keys("key", "latest")

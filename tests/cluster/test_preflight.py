@@ -148,3 +148,25 @@ def test_status_findings_name_each_worker_and_clock(directory):
     causes = {"worker 1": "excluded", "worker 2": "lacks a link", "worker 3": "not connected", "coordinator 0": "-42 s"}
     causes["worker 0"] = "No space left"
     assert problems.keys() == causes.keys() and all(causes[name] in problems[name] for name in causes)
+
+
+def test_revoked_standby_coordinator_fails_every_check(tmp_path):
+    with start_cluster(coordinator_count=2) as cluster:
+        directory, admin_path = cluster.directory, cluster.directory / "profiles/admin.toml"
+        arguments = "certificate", "revoke", directory / "coordinators/1/identity.crt", "--profile", admin_path
+        CommandRunner(directory).run_command(*arguments)
+        for name in ("workers/0", "coordinators/1"):  # The bundles of two hosts.
+            (bundle := tmp_path / name.partition("/")[0]).mkdir()
+            shutil.copytree(directory / name, bundle / name)
+            for path in (directory / "cluster.toml", directory / "ca.crt"):
+                shutil.copy(path, bundle)
+
+        def assert_problem(findings):
+            problems = get_problems(findings)
+            assert list(problems) == [f"coordinator 1 at {cluster.config.coordinator_addresses[1]}"]
+            assert all("is revoked" in each for each in problems.values())
+
+        assert_problem(preflight.check_profile(directory / "profiles/a.toml"))
+        assert_problem(preflight.check_host(tmp_path / "workers", 0))
+        wait_until(lambda: get_problems(preflight.check_host(tmp_path / "coordinators")))
+        assert_problem(preflight.check_host(tmp_path / "coordinators"))

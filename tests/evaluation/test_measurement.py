@@ -2,17 +2,20 @@
 
 import subprocess
 from dataclasses import replace
+from unittest import mock
 
 import numpy as np
 import psutil
 import pytest
 
+from coded_kmeans.api.cluster_requests import ClusterStatus
 from coded_kmeans.api.requests import TaskTiming
 from coded_kmeans.api.worker_requests import StageMetrics, WorkerMetrics
 from coded_kmeans.cli.output.progress import show_progress
 from coded_kmeans.client.synthetic import SyntheticData
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.evaluation.comparison import Comparison, check_comparisons, compare_with_reference
+from coded_kmeans.evaluation.metrics import measure_sealed_job
 from coded_kmeans.evaluation.pauses import PauseSchedule
 from coded_kmeans.evaluation.reports import summarize_tasks, summarize_workers
 from tests.cli.support import count_paused, wait_until
@@ -92,3 +95,16 @@ def test_progress_is_a_plain_line_without_a_terminal(capsys):
         outputs = []
         wait_until(lambda: outputs.append(capsys.readouterr()) or outputs[-1].err)
     assert outputs[-1].err.startswith("[bold]Uploading: 25%, ") and outputs[-1].out == ""
+
+
+def test_job_without_timings_or_baseline_names_only_the_workers_that_started_after_its_seal():
+    client = mock.Mock()
+    client.get_cluster_status.return_value = ClusterStatus(((0, 1),), (), (0, 1), (0, 1))
+    client.get_worker_metrics.return_value = {
+        index: WorkerMetrics(1.0, 10, 0, 100, {}, started_at=started_at) for index, started_at in enumerate((90, 110))
+    }
+    client.get_status.return_value = mock.Mock(sealed_at=100.0, ended_at=120.0, completed_row_passes=40)
+    client.list_tasks.return_value = []
+    report = measure_sealed_job(client, "job", None, 0.0)
+    assert (report["restarted_workers"], report["unmeasured_workers"], report["bytes_per_row_pass"]) == ([1], [], 5)
+    assert (report["row_passes_per_second"], report["batch_count"], report["p99_batch_seconds"]) == (2, 0, None)

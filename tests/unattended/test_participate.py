@@ -98,12 +98,13 @@ def test_command_of_the_unit_survives_restarts_of_itself_and_of_the_cluster(clus
     assert pq.read_table(tmp_path / "result/labels.parquet")["account_id"].to_pylist() == ids
 
 
+def list_start_hours(unit):
+    script = shlex.split(re.search("^ExecCondition=(.*)", unit, re.MULTILINE)[1].replace("$$", "$"))[-1]
+    return [hour for hour in range(24) if subprocess.call(["sh", "-c", f"date() {{ echo {hour:02}; }}; {script}"]) == 0]
+
+
 def test_unit_starts_only_at_night():
-    script = shlex.split(re.search("^ExecCondition=(.*)", UNIT, re.MULTILINE)[1].replace("$$", "$"))[-1]
-    hours = [
-        hour for hour in range(24) if subprocess.call(["sh", "-c", f"date() {{ echo {hour:02}; }}; {script}"]) == 0
-    ]
-    assert hours == [*range(12), *range(20, 24)]
+    assert list_start_hours(UNIT) == [*range(12), *range(20, 24)]
 
 
 @pytest.mark.parametrize("stored_row_count", [0, len(NEW_ROWS)])

@@ -13,7 +13,7 @@ import msgspec
 from coded_kmeans.api.config import WorkerConfig
 from coded_kmeans.api.control import RESERVED_DISK_BYTES
 from coded_kmeans.api.objects import is_mask_name
-from coded_kmeans.api.records import CLUSTER_SCOPE, decode_record
+from coded_kmeans.api.records import CLUSTER_SCOPE, decode_record, list_revocation_ids
 from coded_kmeans.cluster.link_check import Finding
 from coded_kmeans.coordinator.state.catalog import Placement
 from coded_kmeans.errors import CodedKMeansError
@@ -73,6 +73,11 @@ def check_disks(directories: Mapping[Path, Path], worker_directories: set[Path],
             )
         findings += [Finding("disk", str(directory), problem) for directory in members]
     return findings
+
+
+def read_revocation_ids(workers: Iterable[WorkerConfig]) -> set[str]:
+    paths = (path for config in workers for path in (config.data_directory / CLUSTER_SCOPE).glob("revocation-*"))
+    return set(list_revocation_ids(f"{CLUSTER_SCOPE}/{path.name}" for path in paths))
 
 
 def read_replaced_workers(workers: Iterable[WorkerConfig]) -> set[int]:

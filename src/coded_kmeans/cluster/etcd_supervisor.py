@@ -47,6 +47,7 @@ _MAXIMUM_JOIN_COUNT = 5
 """etcd exits if another host changes the membership during its start."""
 _MARKER_TEXT = "The store holds nothing that the workers lack.\n"
 """Releases before 0.5.0 left the marker empty. Their stores have the only copy of the audit log."""
+_EXPORTED_MARKER_TEXT = "The audit log is exported, and the members have not been seen to serve.\n"
 EXPORT_FILE_NAME = "before-upgrade.audit"
 """Beside a member's `config.toml`."""
 
@@ -166,7 +167,9 @@ class MemberSupervisor:
 
     def _export_audit_logs(self) -> None:
         """A member of an earlier release whose export fails, as on a full disk, stays stopped."""
-        for member in self._members if self._is_upgrading() else ():
+        if self._read_marker() != "":
+            return
+        for member in self._members:
             if _get_state(member) == "stopped" and member.config.has_data() and not member.export_path.exists():
                 from coded_kmeans.cluster.etcd_export import export_audit_log  # It would slow every command's start.
 
@@ -176,6 +179,9 @@ class MemberSupervisor:
                     message = f"cannot save the audit log of etcd member {member.config.index}: {error}"
                     self._errors.append(CodedKMeansError(message))
                     member.has_failed = True
+        if self._members and not self._errors and all(each.export_path.exists() for each in self._members):
+            with suppress(OSError):
+                write_file(self._marker_path, _EXPORTED_MARKER_TEXT.encode())
 
     def _import_audit_logs(self) -> None:
         for member in (each for each in self._members if each.export_path.exists()):
@@ -254,8 +260,14 @@ class MemberSupervisor:
         except (CodedKMeansError, OSError) as error:
             member.start_error = error
 
+    def _read_marker(self) -> str | None:
+        return self._marker_path.read_text(errors="replace") if self._marker_path.exists() else None
+
     def _is_upgrading(self) -> bool:
-        return self._marker_path.exists() and not self._marker_path.stat().st_size
+        """The first host's call ends before the store serves. Its upgrade ends when the operator deletes the export."""
+        if (marker := self._read_marker()) == _EXPORTED_MARKER_TEXT:
+            return any(each.export_path.exists() for each in self._members)
+        return marker == ""
 
 
 def _get_state(member: _Member) -> str:

@@ -8,13 +8,13 @@ import asyncio
 import socket
 import ssl
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
 from typing import Literal, NamedTuple, TypeAlias
 
 import msgspec
 
-from coded_kmeans.api.config import ClusterConfig, Profile, WorkerConfig
+from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, Profile, WorkerConfig
 from coded_kmeans.api.configuration import Configuration
 from coded_kmeans.errors import CodedKMeansError, PermissionDeniedError
 from coded_kmeans.net import handshake
@@ -67,10 +67,13 @@ def _create_finding(
     return Finding("link", subject, problem, site.name if site else None, round_trip_milliseconds)
 
 
-async def probe_client_links(cluster: ClusterConfig, profile: Profile, peers: Sequence[Peer]) -> list[Finding]:
+async def probe_client_links(
+    cluster: ClusterConfig, profile: Profile, peers: Sequence[Peer], revocation_ids: Collection[str]
+) -> list[Finding]:
     """Connect as a client does, also through its proxy."""
     routes, semaphore = profile.create_routes(cluster), asyncio.Semaphore(PROBE_THREAD_COUNT)
     network = TlsNetwork(profile.ca_certificate, profile.certificate, profile.private_key, select_proxy, routes=routes)
+    network.peer_certificates.add_revocations(revocation_ids)
 
     async def probe_link(peer: Peer) -> Finding:
         timeout_seconds, problem = CONNECT_TIMEOUT_SECONDS + PROBE_TIMEOUT_SECONDS, None
@@ -86,27 +89,36 @@ async def probe_client_links(cluster: ClusterConfig, profile: Profile, peers: Se
     return await asyncio.gather(*map(probe_link, peers))
 
 
-def probe_services(cluster: ClusterConfig, worker: WorkerConfig, peers: Sequence[Peer]) -> list[Finding]:
-    """Probe workers and coordinators as `worker`, with full-size packets. Their certificates need no host name."""
-    context = create_ssl_context(worker.ca_certificate, worker.certificate, worker.private_key)
+def probe_services(
+    cluster: ClusterConfig,
+    config: WorkerConfig | CoordinatorConfig,
+    peers: Sequence[Peer],
+    revocation_ids: Set[str] = frozenset(),
+) -> list[Finding]:
+    """Probe workers and coordinators as `config`, with full-size packets. Their certificates need no host name."""
+    context = create_ssl_context(config.ca_certificate, config.certificate, config.private_key)
     context.check_hostname = False
     context.set_alpn_protocols(_PADDING_PROTOCOLS)
-    identity, configuration = Identity("worker", str(worker.index)), Configuration.create(cluster)
-    guard = ConfigurationGuard(identity, configuration, str(worker.cluster), is_stored=True, store=lambda: None)
+    role: Role = "worker" if isinstance(config, WorkerConfig) else "coordinator"
+    identity, configuration = Identity(role, str(config.index)), Configuration.create(cluster)
+    guard = ConfigurationGuard(identity, configuration, str(config.cluster), is_stored=True, store=lambda: None)
 
     def check_greeting(tls_socket: ssl.SSLSocket, peer: Peer) -> None:
+        certificate = PeerCertificate.parse(tls_socket.getpeercert(), peer.address)
+        if not revocation_ids.isdisjoint(certificate.revocation_ids):
+            raise CodedKMeansError("its certificate is revoked")
         tls_socket.sendall(handshake.PREAMBLE.pack(handshake.PREAMBLE_MAGIC, handshake.PROTOCOL_VERSION))
         with tls_socket.makefile("rb") as stream:
             try:
                 magic, version = handshake.parse_preamble(stream.read(handshake.PREAMBLE.size), "it")
             except PermissionDeniedError:
-                raise CodedKMeansError(f"the certificate of this host's worker {worker.index} is revoked") from None
+                raise CodedKMeansError(f"the certificate of this host's {role} {config.index} is revoked") from None
             handshake.check_protocol_version(version, "it")
             if magic == handshake.GREETING_MAGIC:
                 byte_count = int.from_bytes(stream.read(handshake.GREETING_LENGTH.size), "little")
                 guard.check_greeting(peer.identity, stream.read(byte_count))
 
-    return probe_links(cluster, context, worker.create_routes(cluster), peers, check_greeting)
+    return probe_links(cluster, context, config.create_routes(cluster), peers, check_greeting)
 
 
 def probe_links(

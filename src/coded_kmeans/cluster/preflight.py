@@ -22,7 +22,7 @@ from coded_kmeans.client.connections.configurations import ProfileConfigurations
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.cluster import certificates
 from coded_kmeans.cluster.configuration_check import check_stored_configurations
-from coded_kmeans.cluster.disk_check import check_disks, read_replaced_workers
+from coded_kmeans.cluster.disk_check import check_disks, read_replaced_workers, read_revocation_ids
 from coded_kmeans.cluster.enrollment import Credential, list_credentials
 from coded_kmeans.cluster.etcd import MemberConfig, find_etcd
 from coded_kmeans.cluster.etcd_peers import fetch_peer_states, fetch_serving_indexes
@@ -66,11 +66,10 @@ def _list_coordinators(cluster: ClusterConfig) -> list[Peer]:
 def _probe_worker_links(cluster: ClusterConfig, workers: list[WorkerConfig]) -> list[Finding]:
     """The workers of a host have the same routes. The coordinators show whether each one's certificate is accepted."""
     indexes = set(cluster.worker_indexes) - read_replaced_workers(workers)
-    coordinators, findings = _list_coordinators(cluster), list[Finding]()
+    coordinators, revocation_ids, findings = _list_coordinators(cluster), read_revocation_ids(workers), list[Finding]()
     for config in (each for each in workers if each.index in indexes):
-        findings += probe_services(
-            cluster, config, coordinators if findings else _list_workers(cluster, indexes) + coordinators
-        )
+        peers = coordinators if findings else _list_workers(cluster, indexes) + coordinators
+        findings += probe_services(cluster, config, peers, revocation_ids)
     return findings
 
 
@@ -104,6 +103,9 @@ def check_host(directory: Path, worker_disk_bytes: int = 0) -> list[Finding]:
     if not has_valid_certificates:
         return findings
     findings += _probe_worker_links(cluster, workers)
+    for config in coordinators:  # It has the store's revocations, so it refuses its own certificate if that is revoked.
+        peer = list_peers("coordinator", cluster.coordinator_addresses)[config.index]
+        findings += probe_services(cluster, config, [peer])
     for config in coordinators[:1]:
         if config.etcd_ca_certificate and config.etcd_certificate and config.etcd_private_key:
             context = create_ssl_context(config.etcd_ca_certificate, config.etcd_certificate, config.etcd_private_key)
@@ -130,7 +132,7 @@ def check_profile(path: Path) -> list[Finding]:
     cluster = ProfileConfigurations(profile := load_config(path, Profile)).load_latest()
     workers = _list_workers(cluster, status.worker_indexes.intersection(status.responsive_workers))
     peers = workers + _list_coordinators(cluster)
-    findings += asyncio.run(probe_client_links(cluster, profile, peers))
+    findings += asyncio.run(probe_client_links(cluster, profile, peers, status.revocation_ids))
     return [*findings, Finding("service", "coordinators"), *list_status_findings(cluster, status)]
 
 

@@ -4,6 +4,8 @@ import time
 from collections.abc import Mapping, Set
 from typing import Any
 
+from msgspec.structs import replace
+
 from coded_kmeans.api.worker_requests import WorkerMetrics
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.errors import RefusedError
@@ -18,14 +20,20 @@ def measure_sealed_job(
 ) -> dict[str, Any]:
     """The timed window is from the seal to the job's end or to now. Without `initial_metrics`, counters start at 0."""
     cluster = client.get_cluster_status()
-    if initial_metrics is None:
-        initial_metrics = dict.fromkeys(cluster.worker_indexes, EMPTY_METRICS)
-    final_metrics = collect_metrics(client, cluster.worker_indexes & initial_metrics.keys(), timeout_seconds)
+    awaited_workers = cluster.worker_indexes & (
+        cluster.worker_indexes if initial_metrics is None else {*initial_metrics}
+    )
+    final_metrics = collect_metrics(client, awaited_workers, timeout_seconds)
     job = client.get_status(job_id)  # After the counters, which may wait for paused workers.
     job_id, tasks = job.job_id, client.list_tasks(job.job_id)
     row_pass_count = job.completed_row_passes - sum(task.row_count for task in tasks if task.kind == "speculate")
     if job.sealed_at is None or row_pass_count <= 0:
         raise RefusedError(f"job {job_id} has not finished a batch; its state is {job.state}")
+    if initial_metrics is None:  # A worker whose start follows the seal counts as restarted.
+        initial_metrics = {
+            index: replace(EMPTY_METRICS, started_at=min(final_metrics[index].started_at, job.sealed_at))
+            for index in cluster.worker_indexes & final_metrics.keys()
+        }
     elapsed_seconds = (job.ended_at or time.time()) - job.sealed_at
     return {
         "job_id": job_id,

@@ -74,6 +74,7 @@ def count_preparation_bytes(
 
 
 def summarize_tasks(tasks: Sequence[TaskTiming]) -> dict[str, Any]:
+    """Only the metadata store has timings, so a job that was recovered from the workers may have none."""
     batches = [task for task in tasks if task.kind == "assign"]
     batch_seconds = [batch.finished_at - batch.started_at for batch in batches]
     return {
@@ -81,9 +82,9 @@ def summarize_tasks(tasks: Sequence[TaskTiming]) -> dict[str, Any]:
         "update_seconds": _compute_spans(task for task in tasks if task.kind in ("gather", "update", "scatter")),
         "batch_count": len(batches),
         "repeated_run_count": sum(task.repeated_run_count for task in tasks),
-        "median_batch_seconds": float(np.median(batch_seconds)),
-        "p99_batch_seconds": float(np.percentile(batch_seconds, 99)),
-        "max_batch_seconds": max(batch_seconds),
+        "median_batch_seconds": float(np.median(batch_seconds)) if batches else None,
+        "p99_batch_seconds": float(np.percentile(batch_seconds, 99)) if batches else None,
+        "max_batch_seconds": max(batch_seconds, default=None),
     }
 
 

@@ -135,7 +135,7 @@ def show_metrics(
 
     baseline = None if baseline_file is None else read_json(baseline_file, dict[int, WorkerMetrics])
     with open_client(profile) as client:
-        report = measure_sealed_job(client, job_id, baseline, timeout_seconds)
+        report = measure_sealed_job(client, resolve_job(client, job_id), baseline, timeout_seconds)
     print_report(report, as_json)
 
 

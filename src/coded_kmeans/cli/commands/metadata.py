@@ -67,9 +67,14 @@ def restore_metadata(snapshot_file: SnapshotFile, config_file: CoordinatorConfig
 
 def _load_configs(config_file: Path) -> tuple["CoordinatorConfig", "ClusterConfig", "ConfigurationFiles"]:
     from coded_kmeans.api.config import CoordinatorConfig, load_config
+    from coded_kmeans.cluster.certificates import build_subject, load_certificates
     from coded_kmeans.service.configuration_file import load_cluster
 
-    config = load_config(config_file, CoordinatorConfig)
+    config = load_config(config_file, CoordinatorConfig)  # A worker's file has only keys that this type has too.
+    if (subject := load_certificates(config.certificate)[0].subject) != build_subject("coordinator", str(config.index)):
+        raise InvalidInputError(
+            f"{config_file} is not a coordinator's configuration: its certificate is for {subject.rfc4514_string()}"
+        )
     return config, *load_cluster(config_file, config)
 
 
