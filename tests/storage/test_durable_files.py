@@ -58,7 +58,7 @@ def test_installed_certificate_and_key_are_durable(tmp_path, tmp_path_factory, l
 
 
 def test_client_state_is_durable(tmp_path, list_unsynced_paths):
-    Revocations(PeerCertificates(), tmp_path / "state/revocations").add_ids(["holder:north"])
+    Revocations(PeerCertificates(), tmp_path / "state/revocations", "cluster").add_ids(["holder:north"])
     write_state_file(tmp_path / "other/configuration", b"content")
     assert len(list(tmp_path.glob("*/*"))) == 2
     assert list_unsynced_paths() == []
@@ -67,6 +67,6 @@ def test_client_state_is_durable(tmp_path, list_unsynced_paths):
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can change an owner")
 def test_root_leaves_client_state_to_the_owner_of_its_directory(tmp_path):
     os.chown(tmp_path, 65534, 65534)
-    Revocations(PeerCertificates(), tmp_path / "revocations").add_ids(["holder:north"])
+    Revocations(PeerCertificates(), tmp_path / "revocations", "cluster").add_ids(["holder:north"])
     write_state_file(tmp_path / "state/configuration", b"content")
     assert [path.stat().st_uid for path in Path(tmp_path).rglob("*")] == [65534] * 3

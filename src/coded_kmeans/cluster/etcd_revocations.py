@@ -29,12 +29,16 @@ def format_etcd_revocation_id(certificate: x509.Certificate) -> str:
     return f"{certificate.serial_number:0{_ID_LENGTH}x}"
 
 
-def update_revocation_list(member: MemberConfig, endpoint: str) -> bool:
-    """Add the revocations in the store at `endpoint` to the CRL of `member`. Return whether any was new."""
+def fetch_revoked_serial_numbers(member: MemberConfig, endpoint: str) -> set[int]:
     start, end = (b64encode(each).decode() for each in get_key_range(REVOCATION_PREFIX, "", ""))
     response = post_request(member, endpoint, "kv/range", {"key": start, "range_end": end})
     ids = [b64decode(each["key"]).decode().removeprefix(REVOCATION_PREFIX) for each in response.get("kvs", ())]
-    serial_numbers, path = {int(each, 16) for each in ids if len(each) == _ID_LENGTH}, member.revocation_list_path
+    return {int(each, 16) for each in ids if len(each) == _ID_LENGTH}
+
+
+def update_revocation_list(member: MemberConfig, serial_numbers: set[int]) -> bool:
+    """Add `serial_numbers` to the CRL of `member`. Return whether any was new."""
+    path = member.revocation_list_path
     listed = {each.serial_number for each in x509.load_der_x509_crl(path.read_bytes())} if path.exists() else set()
     if serial_numbers <= listed:
         return False

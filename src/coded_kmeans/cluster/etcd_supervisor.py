@@ -29,7 +29,7 @@ from coded_kmeans.cluster.etcd_peers import (
     wait_for_serving_quorum,
 )
 from coded_kmeans.cluster.process import LocalProcess
-from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.net.addresses import route_address
 from coded_kmeans.storage.files import write_file
 from coded_kmeans.storage.mounts import check_mount_point
@@ -45,6 +45,7 @@ JOIN_TIMEOUT_SECONDS = 120.0
 
 _MAXIMUM_JOIN_COUNT = 5
 """etcd exits if another host changes the membership during its start."""
+_MAXIMUM_READ_COUNT = 3
 _MARKER_TEXT = "The store holds nothing that the workers lack.\n"
 """Releases before 0.5.0 left the marker empty. Their stores have the only copy of the audit log."""
 _EXPORTED_MARKER_TEXT = "The audit log is exported, and the members have not been seen to serve.\n"
@@ -89,6 +90,7 @@ class MemberSupervisor:
         self._marker_path, self._restart_process = marker_path, restart_process
         self._members: list[_Member] = []
         self._errors: list[Exception] = []
+        self._failed_read_count = 0
         for process in processes:
             try:
                 member = _Member(process, load_config(process.directory / "config.toml", MemberConfig))
@@ -151,18 +153,26 @@ class MemberSupervisor:
         return self._errors
 
     def _apply_revocations(self, serving_index: int) -> bool:
-        """Restart each member whose CRL grows, because etcd keeps open connections. Return whether there was one."""
-        from coded_kmeans.cluster.etcd_revocations import update_revocation_list
+        """Restart each member whose CRL grows, because etcd keeps open connections. Return whether to probe again."""
+        from coded_kmeans.cluster.etcd_revocations import fetch_revoked_serial_numbers, update_revocation_list
 
+        if not (members := [each for each in self._members if each.is_settled]):
+            return False
+        try:
+            serial_numbers = fetch_revoked_serial_numbers(members[0].config, members[0].config.endpoints[serving_index])
+        except UnavailableError as error:  # Another host's restart may have caused an election.
+            self._failed_read_count += 1
+            if self._failed_read_count == _MAXIMUM_READ_COUNT:
+                self._errors.append(CodedKMeansError(f"cannot read the revocations for etcd: {error}"))
+            return self._failed_read_count < _MAXIMUM_READ_COUNT
         has_restarted = False
-        for member in (each for each in self._members if each.is_settled):
+        for member in members:
             try:
-                if update_revocation_list(member.config, member.config.endpoints[serving_index]):
+                if update_revocation_list(member.config, serial_numbers):
                     self._start_member(member, should_join=False)
                     has_restarted = True
             except (CodedKMeansError, OSError, ValueError) as error:
-                message = f"cannot update {member.config.revocation_list_path}: {error}"
-                self._errors.append(CodedKMeansError(message))
+                self._errors.append(CodedKMeansError(f"cannot update {member.config.revocation_list_path}: {error}"))
         return has_restarted
 
     def _export_audit_logs(self) -> None:
