@@ -266,7 +266,7 @@ class SiteReconfigurationRun(SiteFaultRun):
     def _check_audit_log(self, admin):
         """A confirmed entry never vanishes."""
         entries = [each for each in admin.list_audit_entries() if "outcome" not in each.details]
-        entries = Counter(msgspec.json.encode(each) for each in entries if each.action != "reconfigure")
+        entries = Counter(msgspec.json.encode(each) for each in entries)
         assert not (lost_entries := self._audit_entries - entries), lost_entries
         self.recorder.record_event("counts", counts={"audit entries kept": self._audit_entries.total()})
         self._audit_entries = entries

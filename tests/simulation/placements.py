@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from coded_kmeans.api.records import decode_record, encode_record, format_placement_name
 from coded_kmeans.coordinator.handlers.replacement import assign_spare
-from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, Placement
+from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, PLACEMENT_KEY, Placement
 from coded_kmeans.errors import UnavailableError
 
 
@@ -41,10 +41,19 @@ def write_unfenced_replacements(cluster, indexes):
     cluster.advance_time(3)
 
 
+def _convert_generation(data, revoked_spares):
+    fields = decode_record(data, dict) | {"revoked_spares": revoked_spares}
+    fields.pop("has_placement_fences", None)
+    return encode_record(fields)
+
+
 def convert_generations_to_release_0_4(cluster, revoked_spares=()):
     """A worker reads a record from its disk for each request, and no digest covers these fields."""
     for disk in cluster.disks:
         for name in [each for each in disk.objects if each.startswith("cluster/generation-")]:
-            fields = decode_record(disk.objects[name], dict) | {"revoked_spares": revoked_spares}
-            fields.pop("has_placement_fences", None)
-            disk.objects[name] = encode_record(fields)
+            disk.objects[name] = _convert_generation(disk.objects[name], revoked_spares)
+
+
+def convert_store_to_release_0_4(saved):
+    entry = saved["entries"][GENERATION_KEY]
+    saved["entries"][GENERATION_KEY] = entry._replace(value=_convert_generation(entry.value, ()))

@@ -24,6 +24,7 @@ from tests.simulation.metadata import SimulatedStore
 
 CLIENT_CONFIGURATIONS = SimpleNamespace(
     profile=SimpleNamespace(create_routes=lambda cluster: {}),
+    accept_configuration=lambda cluster: None,
     follow_if_later=lambda cluster, signed, source: select_later_configuration(cluster, signed, None, source),
 )
 

@@ -16,7 +16,11 @@ from coded_kmeans.errors import UnavailableError
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from coded_kmeans.worker.shares import ShareStore
-from tests.simulation.placements import convert_generations_to_release_0_4, write_unfenced_replacements
+from tests.simulation.placements import (
+    convert_generations_to_release_0_4,
+    convert_store_to_release_0_4,
+    write_unfenced_replacements,
+)
 from tests.simulation.recovery import ROWS, start_recovery_cluster
 from tests.simulation.test_validating_uploads import delay_validation
 
@@ -194,12 +198,13 @@ def test_workers_that_release_0_4_replaced_do_not_recover_the_store(empty_index)
 
 
 @pytest.mark.parametrize("has_connected", [True, False])
-def test_worker_that_release_0_4_replaced_is_fenced_by_one_connection(has_connected):
-    """Without one, every running process has the bytes of a cluster that never made the replacements."""
+def test_workers_that_release_0_4_replaced_confirm_nothing_beside_an_earlier_store(has_connected):
+    """Unless one has connected since, they have the bytes of a cluster that never made the replacements."""
     with start_recovery_cluster(group_size=4, spare_count=2) as cluster:
-        job_id = cluster.create_job()
+        job_id, other_id = cluster.create_job(), cluster.create_job("")
         cluster.advance_time(5)
-        saved = cluster.save_store()
+        convert_generations_to_release_0_4(cluster)
+        convert_store_to_release_0_4(saved := cluster.save_store())
         former_quorum, new_quorum = ([cluster.workers[index] for index in each] for each in ((0, 1, 3), (2, 4, 5)))
         with cluster.stop_machines(former_quorum):
             saved_disks = [dict(cluster.disks[index].objects) for index in (0, 1, 3)]
@@ -214,8 +219,32 @@ def test_worker_that_release_0_4_replaced_is_fenced_by_one_connection(has_connec
             cluster.restart_coordinators(saved)
             assert has_connected != ([cluster.disks[index].objects for index in (0, 1, 3)] == saved_disks)
         cluster.advance_time(10)
-        with pytest.raises(UnavailableError) if has_connected else nullcontext():
-            cluster.upload_rows(job_id, "b")
+        for request in (("b", "upload", job_id, ROWS["b"]), ("admin", "delete_job", other_id)):
+            with pytest.raises(UnavailableError, match=None if has_connected else r"absent workers \[2, 4, 5\]"):
+                cluster.call(*request)
+        for machine in new_quorum:
+            machine.start()
+        cluster.advance_time(10)
+        assert cluster.get_status(job_id).state == "cancelled"
+
+
+def test_upgraded_cluster_changes_jobs_once_fewer_than_a_quorum_of_members_and_spares_are_absent():
+    with start_recovery_cluster(group_size=4, spare_count=3) as cluster:
+        job_id = cluster.create_job()
+        convert_generations_to_release_0_4(cluster)
+        convert_store_to_release_0_4(saved := cluster.save_store())
+        for machine in cluster.workers[4:]:
+            machine.kill()
+        cluster.restart_coordinators(saved)
+        assert cluster.get_status(job_id).state == "open"
+        with pytest.raises(UnavailableError, match="absent workers"):
+            cluster.call("admin", "seal_job", job_id)
+        cluster.workers[4].start()
+        cluster.advance_time(5)
+        cluster.workers[4].kill()
+        cluster.upload_rows(job_id, "b")
+        cluster.restart_coordinators(cluster.save_store())
+        cluster.finish_job(job_id, "ab")
 
 
 @pytest.mark.parametrize("revoked_spares", [(), (4, 5, 6)])

@@ -6,6 +6,7 @@ from contextvars import copy_context
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from coded_kmeans.api.audit import AuditEntry
 from coded_kmeans.api.audit_copies import decode_segment, is_segment_name, parse_pending_key, parse_segment_prefix
@@ -323,6 +324,10 @@ def test_worker_stores_no_record_without_its_entry():
         assert f"{job_id}/job-1" not in disk.objects and cluster.count_copies("job-1") == 5
 
 
+def _omit_outcome(details):
+    return {name: value for name, value in details.items() if name != "outcome"}
+
+
 @pytest.mark.parametrize("fault", ["full", "down"])
 def test_download_needs_no_copy_of_its_entry_and_gets_them_later(fault):
     with start_recovery_cluster() as cluster:
@@ -334,8 +339,9 @@ def test_download_needs_no_copy_of_its_entry_and_gets_them_later(fault):
             started_at = cluster.scheduler.now
             cluster.call("a", "download", job_id)
             assert cluster.scheduler.now - started_at < 1
-            expected = list_entries(cluster)
             cluster.advance_time(10)
+            assert list_actions(cluster)[-1] == f"{'unconfirmed ' * (fault == 'full')}request_download"
+            expected = [replace(each, details=_omit_outcome(each.details)) for each in list_entries(cluster)]
             for disk in cluster.disks:
                 disk.full_count = 0
         wait_for_equal_copies(cluster)

@@ -9,7 +9,7 @@ from tests.simulation.recovery import start_recovery_cluster
 def test_partitioned_coordinator_reports_no_pause_and_no_loss_of_progress(has_full_disk):
     with start_recovery_cluster(coordinator_count=2) as cluster:
         cluster.disks[0].full_count += has_full_disk
-        job_id, (partitioned, other) = cluster.create_job(iteration_count=4), cluster.coordinators
+        job_id, (partitioned, other) = cluster.create_job(iteration_count=8), cluster.coordinators
         with cluster.block_links(cluster.workers[2:], [partitioned]):
             cluster.advance_time(10)
             cluster.call("admin", "seal_job", job_id)

@@ -157,6 +157,7 @@ class AuditLog:
             return AuditPage((), None)
         if not request.cursor:
             await self._copies.refresh_inventories()
+            await self._outbox.copy_listed_events()
         values, next_key = await self._read_complete_range(start, end)
         entries: list[AuditEntry] = []
         byte_count = 0

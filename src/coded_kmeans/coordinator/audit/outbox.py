@@ -39,9 +39,13 @@ from coded_kmeans.coordinator.recovery.record_table import ExpectedRecords
 from coded_kmeans.coordinator.state.audit import format_time_key
 from coded_kmeans.coordinator.state.catalog import AUDIT_PREFIX, PENDING_AUDIT_PREFIX, TRANSACTION_SIZE
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
+from coded_kmeans.coordinator.waiting import wait_until
+from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_bitmap, iterate_bitmap
 
 COPY_TIMEOUT_SECONDS = 2.0
+"""For the copies beyond 2 S + 1."""
+MAXIMUM_COPY_SECONDS = 10.0
 COPY_POLL_SECONDS = 0.05
 UNDO_DELAY_SECONDS = 5.0
 """A change must be absent for this long, because a worker reports an entry before the record that follows it."""
@@ -77,6 +81,8 @@ class Outbox:
         """By key, the records of the first view with the change. Those of a later view may never get copies."""
         self._effects: dict[tuple[int, str], bool] = {}
         """By the view's `reset_count` and key, whether the change was in effect when its job was last seen."""
+        self._durable_events: set[str] = set()
+        """The object names of the pending events that have been seen on 2 S + 1 members of each group."""
 
     def _get_entries(self) -> dict[str, _PendingEntry]:
         view = self._context.view
@@ -136,22 +142,45 @@ class Outbox:
             if lacking := {name: data for name, data in events.items() if name not in link.objects}:
                 link.send(StoreAuditEntries(lacking))
 
-    def _has_attainable_copies(self, workers: int) -> bool:
-        """Return whether the bitmap has Q members of each group, or all of its writable ones."""
+    def _has_attainable_copies(self, workers: int, required_count: int) -> bool:
+        """Return whether the bitmap has `required_count` members of each group, or all of its writable ones."""
         context = self._context
         counts = context.count_members(workers), context.count_members(workers | self._copies.get_writable_workers())
-        return all(count >= min(limit, context.cluster.group.quorum) for count, limit in zip(*counts, strict=True))
+        return all(count >= min(limit, required_count) for count, limit in zip(*counts, strict=True))
 
-    async def copy_events(self, events: Mapping[str, bytes]) -> None:
-        """Wait for the attainable copies, or until COPY_TIMEOUT_SECONDS. No request fails for a lack of them."""
-        deadline, locations = self._loop.time() + COPY_TIMEOUT_SECONDS, dict.fromkeys(events, 0)
+    def _is_event_durable(self, name: str) -> bool:
+        if min(self._context.count_members(self._copies.get_locations(name))) >= self._context.read_quorum:
+            self._durable_events.add(name)
+        return name in self._durable_events
+
+    async def _wait_for_copies(self, events: Mapping[str, bytes], required_count: int, timeout_seconds: float) -> bool:
+        deadline, locations = self._loop.time() + timeout_seconds, dict.fromkeys(events, 0)
         self.send_events(events)
         while self._loop.time() < deadline:
             locations = {name: workers | self._copies.get_locations(name) for name, workers in locations.items()}
-            if all(map(self._has_attainable_copies, locations.values())):
-                return
+            if all(self._has_attainable_copies(workers, required_count) for workers in locations.values()):
+                return True
             await self._context.registry.changed.wait(COPY_POLL_SECONDS)
             await asyncio.sleep(COPY_POLL_SECONDS / 10)  # Batches the inventory changes of a large group.
+        return False
+
+    async def copy_listed_events(self) -> None:
+        """Spare a listing the outcome `unconfirmed` for the events that have just been written."""
+        if events := {name: data for name, data in self.list_events().items() if not self._is_event_durable(name)}:
+            await self._wait_for_copies(events, self._context.read_quorum, COPY_TIMEOUT_SECONDS)
+
+    async def copy_events(self, events: Mapping[str, bytes]) -> None:
+        """Raise UnavailableError unless 2 S + 1 members of each group, or all of its writable ones, store `events`."""
+        context, registry = self._context, self._context.registry
+        responsive_count = max(context.count_members(registry.get_responsive_bitmap(list(registry.links))))
+        if events and responsive_count <= context.cluster.fault_threshold:  # Another coordinator may copy them.
+            await context.view.refresh()
+            is_copied = await wait_until(lambda: events.keys().isdisjoint(self.list_events()), MAXIMUM_COPY_SECONDS)
+        else:
+            is_copied = await self._wait_for_copies(events, context.cluster.group.quorum, COPY_TIMEOUT_SECONDS)
+            is_copied = is_copied or await self._wait_for_copies(events, context.read_quorum, MAXIMUM_COPY_SECONDS)
+        if not is_copied:
+            raise UnavailableError("too few workers have stored the audit entry of the request")
 
     async def recover_entries(self, known_names: set[str]) -> None:
         """Write the workers' pending entries that the store lacks. `known_names` caches those that it has."""
@@ -205,8 +234,10 @@ class Outbox:
         context, entry = self._context, pending.entry
         if self._is_dropped(key):
             return "undone"
+        if not entry.is_change:
+            return "confirmed" if self._is_event_durable(pending.object_name) else "unconfirmed"
         counts = context.count_members(self._copies.get_locations(pending.object_name))
-        if not entry.is_change or min(counts) >= context.read_quorum:
+        if min(counts) >= context.read_quorum:
             return "confirmed"
         if not self._select_records(entry) and max(counts) > context.cluster.fault_threshold:
             return "confirmed"  # A recovery drops only a change that at most S members of each group hold.
@@ -261,13 +292,14 @@ class Outbox:
 
     def _is_settled(self, key: str, pending: _PendingEntry) -> bool:
         context, entry, now = self._context, pending.entry, self._loop.time()
+        quorum, scope = context.cluster.group.quorum, entry.job_id or CLUSTER_SCOPE
         if not entry.is_change:
-            return self._has_attainable_copies(self._copies.get_locations(pending.object_name))
-        if not self._publisher.table.is_consistent(entry.job_id or CLUSTER_SCOPE):
+            workers = self._copies.get_locations(pending.object_name)
+            return self._is_event_durable(pending.object_name) and self._has_attainable_copies(workers, quorum)
+        if not self._publisher.table.is_consistent(scope):
             return False
         if self._is_dropped(key):
             return now >= self._absence_times.setdefault(key, now) + UNDO_DELAY_SECONDS
-        quorum, scope = context.cluster.group.quorum, entry.job_id or CLUSTER_SCOPE
         if self._count_record_copies(key, entry) >= quorum:
             return True
         # Of a deleted job, the copies of the entry are the only evidence. They arrive with the tombstone at the latest.
@@ -281,6 +313,7 @@ class Outbox:
         """Move the entries whose outcome is final out of the outbox. The store must have all the workers' entries."""
         context, pending, reset_count = self._context, self._get_entries(), self._context.view.reset_count
         self._absence_times = {key: time for key, time in self._absence_times.items() if key in pending}
+        self._durable_events &= {each.object_name for each in pending.values()}
         keys = [key for key in self.list_keys() if self._is_settled(key, pending[key])]
         values, chunk_size = await self.encode_outcomes(keys), TRANSACTION_SIZE // 2
         for chunk in (keys[start : start + chunk_size] for start in range(0, len(keys), chunk_size)):

@@ -148,12 +148,14 @@ class RequestHandler:
             case _, ValidationPending():
                 pass
             case ChangeJob(job_id, "delete"), _:
-                await self._confirmation.confirm_change(job_id)
+                await self._recovery.confirm_removal(job_id)
             case WithdrawUpload(job_id) | ChangeJob(job_id) | ExtendJob(job_id), _:
                 await self._recovery.confirm_job_change(job_id)
             case ReplaceWorker(), _:
                 await self._recovery.confirm_replacement()
-            case AddRevocations(waits_for_copies=True) | ReadmitWorker(), _:
+            case AddRevocations(waits_for_copies=True), _:
+                await self._recovery.confirm_removal(CLUSTER_SCOPE)
+            case ReadmitWorker(), _:
                 await self._confirmation.confirm_change(CLUSTER_SCOPE)
 
     async def _answer_request(self, peer: Identity, request: CoordinatorRequest) -> Message:

@@ -71,7 +71,11 @@ def _format_upload_name(holder: str, name: str, peer: Identity) -> str:
 
 
 def _describe_blocked_uploads(context: Context, progress: JobProgress, peer: Identity) -> str:
-    """Return clauses to append to a reason."""
+    """Return clauses to append to a reason.
+
+    `progress` may be an earlier state, whose staged objects were deleted after the upload's acknowledgement.
+    """
+    progress = context.view.jobs.get(progress.job.job_id, progress)
     blocked = [each for each in progress.validating_stagings if is_upload_blocked(context, progress, each)]
     clauses = ""
     for staging in blocked[:LISTED_LOSS_COUNT]:

@@ -6,6 +6,8 @@ that 2 S + 1 of each group have stored: after the loss of S disks, any Q workers
 
 import asyncio
 import dataclasses
+import functools
+import operator
 from collections.abc import Callable
 from typing import Literal, TypeAlias
 
@@ -27,6 +29,7 @@ from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, REPORTED_PREF
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.coordinator.state.view import Session
+from coded_kmeans.coordinator.waiting import wait_until
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_bitmap
 
@@ -37,6 +40,8 @@ MAXIMUM_POLL_GAP_SECONDS = 2 * COPY_POLL_SECONDS
 """A longer poll means that the coordinator was busy or paused, which says nothing about the workers."""
 REPORTED_DELETIONS_KEY = REPORTED_PREFIX + "deletions"
 """The revision up to which every tombstone has been on 2 S + 1 workers of each group."""
+
+_REMOVAL_KINDS = ("tombstone", "revocation")
 
 EarlierUploads: TypeAlias = Literal["never", "if_closed", "always"]
 """When a read may omit unconfirmed changes of the uploads. No holder can withdraw those of a closed job."""
@@ -114,6 +119,29 @@ class Confirmation:
             raise self._create_error(scope, count)
         if progress:
             await self._record_report(progress, is_creation=not any(_get_position(progress.job)))
+
+    async def confirm_removal(self, scope: str) -> None:
+        """Confirm a job's deletion, or with CLUSTER_SCOPE the revocations, also in the groups of a target shape.
+
+        Those groups may be in effect already. Any quorum of them then has a worker with the later configuration.
+        """
+        context, publisher, table = self._context, self._publisher, self._publisher.table
+        await self.confirm_change(scope)
+        if not (target := context.cluster.target_shape):
+            return
+        versions = [each for each in table.get_records(scope) if parse_object_name(each.name)[1] in _REMOVAL_KINDS]
+        quorum = target.group_size - target.fault_threshold
+
+        def has_copies() -> bool:
+            publisher.publish_records(context.registry.get_responsive_bitmap(target.members), [CLUSTER_SCOPE, scope])
+            replicas = functools.reduce(operator.and_, map(table.get_replicas, versions), -1)
+            return all((replicas & build_bitmap(members)).bit_count() >= quorum for members in target.groups)
+
+        if not await wait_until(has_copies, COPY_TIMEOUT_SECONDS):
+            raise UnavailableError(
+                f"configuration {context.cluster.configuration_number} moves the cluster to new groups, and fewer than "
+                f"{quorum} workers of one of them have stored the change; start them, or abandon the reconfiguration"
+            )
 
     async def confirm_name_usage(self, name: str, new_job_id: str) -> None:
         """Confirm the changes that decide whether another open job has `name`. Refresh the view before the call.

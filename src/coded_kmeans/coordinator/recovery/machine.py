@@ -103,6 +103,8 @@ class Compared(Struct, frozen=True):
     store_version: int | None
     view_state: ViewState = "earlier"
     """How the view was read, relative to the arrival of the reports."""
+    has_known_placement: bool = True
+    """False while the absent workers could hold a replacement that release 0.4.0 or earlier has confirmed."""
 
 
 class Increased(Struct, frozen=True):
@@ -188,7 +190,7 @@ def handle_event(
         case Compared() if scopes := sorted(event.divergent_records):
             return state, EndGeneration(f"the metadata lacks or contradicts records that workers hold, for {scopes}")
         case Compared():
-            state = _count_reports(state, event.reporting_workers, current)
+            state = _count_reports(state, event, current)
             return state, _continue_goal(state, goal, current, event.store_version)
         case Outcome.QUORUM_REPORTED:
             return state, Action.AWAIT_ALL_REPORTS
@@ -229,11 +231,11 @@ def _select_comparison(state: State, goal: Goal, current: Observation) -> Instru
     return Reject(current.quorum)
 
 
-def _count_reports(state: State, reporting_workers: int, current: Observation) -> State:
-    workers = state.agreeing_workers | reporting_workers
+def _count_reports(state: State, comparison: Compared, current: Observation) -> State:
+    workers = state.agreeing_workers | comparison.reporting_workers
     if state.agreement < Agreement.QUORUM and workers:
         counts = [(workers & build_bitmap(members)).bit_count() for members in current.placement.groups]
-        if min(counts) >= current.quorum:
+        if min(counts) >= current.quorum and comparison.has_known_placement:
             agreement = Agreement.QUORUM
         elif min(counts) >= current.read_quorum or max(counts) >= current.quorum:
             agreement = Agreement.READ_QUORUM

@@ -54,9 +54,8 @@ class _Evidence(NamedTuple):
     is_outdated: bool
     """Whether the workers have continued without the store's content."""
     verified_workers: int
-    reported_records: Mapping[str, RecordBitmaps]
     accepted_records: dict[str, RecordBitmaps]
-    """Those of `reported_records` that may have been confirmed or shown, and all revocations."""
+    """The reported records that may have been confirmed or shown, and all revocations."""
 
 
 def _restrict_records(records: Mapping[str, RecordBitmaps], workers: int) -> dict[str, RecordBitmaps]:
@@ -100,20 +99,17 @@ class Reconciler:
             self._reader.failed_workers = 0
         reporting &= ~self._reader.failed_workers
         # A worker that disconnects later has still reported these records.
-        records, connected = (
-            _restrict_records(context.registry.record_bitmaps, reporting),
-            context.find_reportable_workers(),
-        )
+        records, connected = _restrict_records(context.registry.record_bitmaps, -1), context.find_reportable_workers()
         generation = replace(view.generation, generation_id=view.generation.generation_id or secrets.token_hex(8))
         async with self._acquire_lease(generation, view.generation_revision) as revision:
             if not revision:
                 return None
-            evidence = await self._evaluate_reports(records, reporting, generation)
+            evidence = await self._evaluate_reports(_restrict_records(records, reporting), reporting, generation)
             if not await self._merge_cluster(evidence, reporting, revision):
                 return None
             # An absent spare stays trusted: it may hold a replacement that the reporting workers have missed.
             trusted = evidence.verified_workers | build_bitmap(view.placement.spare_workers) & ~connected
-            rejected = await self._list_rejected_records(evidence, await self._merge_jobs(evidence, revision))
+            rejected = await self._list_rejected_records(records, evidence, await self._merge_jobs(evidence, revision))
             trusted &= ~functools.reduce(operator.or_, rejected.values(), 0)
             await self._store_ballot(evidence.ballot_number)
             session, unverified = view.session, ~trusted & (1 << len(context.cluster.worker_addresses)) - 1
@@ -188,7 +184,7 @@ class Reconciler:
             is_outdated = bool(fences) or self._has_later_records(accepted)
         ballot_number = max([previous.number, *map(int, votes.select_versions("ballot"))])
         verified = trusted & ~self._table.find_unverified_workers(previous)
-        return _Evidence(previous, ballot_number, is_outdated, verified, records, accepted)
+        return _Evidence(previous, ballot_number, is_outdated, verified, accepted)
 
     def _has_later_records(self, records: Mapping[str, RecordBitmaps]) -> bool:
         """Return whether 2 S + 1 members of a group hold a record of a job that the store lacks.
@@ -217,21 +213,21 @@ class Reconciler:
         await view.refresh()
         if view.placement != placement:
             return False
-        self.awaited_workers = self._list_awaited_workers(reporting, placement, evidence.previous)
+        self.awaited_workers = self.list_awaited_workers(reporting, evidence.previous)
         if self.awaited_workers:
             raise UnavailableError(f"workers {self.awaited_workers} may hold a later placement")
         return True
 
-    def _list_awaited_workers(self, reporting: int, placement: Placement, generation: Generation) -> list[int]:
+    def list_awaited_workers(self, reporting: int, generation: Generation) -> list[int]:
         """Return the absent spares and members if they and S emptied workers could have confirmed a later placement.
 
-        Only a replacement of release 0.4.0, which had no fence, can be unknown to a quorum of the earlier members.
+        Only a replacement of release 0.4.0 or earlier, which had no fence, can be unknown to a quorum of the earlier
+        members. Workers without any record are taken for a new cluster.
         """
-        if generation.has_placement_fences or not any(self._table.iterate_generations()):
+        cluster, placement, registry = self._context.cluster, self._context.view.placement, self._context.registry
+        if generation.has_placement_fences or not registry.record_bitmaps:
             return []
-        cluster, empty_workers = self._context.cluster, reporting
-        for _, _, workers in self._table.iterate_generations():
-            empty_workers &= ~workers
+        empty_workers = reporting & build_bitmap(i for i, link in registry.links.items() if not link.record_digests)
         spares = build_bitmap(placement.spare_workers) & ~build_bitmap(generation.revoked_spares)
         for members in placement.groups:
             workers = build_bitmap(members) | spares
@@ -250,20 +246,27 @@ class Reconciler:
             await view.refresh()
         merged_jobs: Writes = {}
         for job_id in sorted(records.keys() - {CLUSTER_SCOPE}):
-            if table.is_divergent(job_id, records[job_id]):
+            stagings = view.stored_jobs[job_id].validating_stagings if job_id in view.stored_jobs else ()
+            lacks_upload = any(RecordVersion(each.format_record_name(), "") not in records[job_id] for each in stagings)
+            if lacks_upload or table.is_divergent(job_id, records[job_id]):
                 merge = JobMerge(context, job_id, Votes(records[job_id], table.get_records(job_id)), self._reader)
                 await self._apply_writes(writes := await merge.compute_writes(), revision, evidence.ballot_number + 1)
                 merged_jobs[job_id] = writes[JOB_PREFIX + job_id]
                 logger.info("job %s: recovered from the workers' records", job_id)
         return merged_jobs
 
-    async def _list_rejected_records(self, evidence: _Evidence, merged_jobs: Writes) -> dict[RecordVersion, int]:
-        """Return the replicas of the records that the merge has omitted. Any other difference remains evidence."""
+    async def _list_rejected_records(
+        self, records: Mapping[str, RecordBitmaps], evidence: _Evidence, merged_jobs: Writes
+    ) -> dict[RecordVersion, int]:
+        """Return the replicas of the `records` that the merge has omitted. Any other difference remains evidence.
+
+        They include those of the connected workers beyond the Q reports, which would otherwise end each activation.
+        """
         view, table, rejected = self._context.view, self._table, {}
         view.invalidate(merged_jobs)
         await view.refresh()
-        for scope, bitmaps in evidence.reported_records.items():
-            progress, accepted = view.stored_jobs.get(scope), evidence.accepted_records[scope]
+        for scope, bitmaps in records.items():
+            progress, accepted = view.stored_jobs.get(scope), evidence.accepted_records.get(scope, {})
             is_merged = progress is not None and progress.job == merged_jobs.get(scope)
             for version in bitmaps.keys() - table.get_records(scope).keys():
                 is_decided = is_merged or version not in accepted or parse_object_name(version.name)[1] == "placement"

@@ -85,6 +85,12 @@ class Recovery:
         await self.confirmation.confirm_change(job_id)
         await self.confirmation.confirm_generation()
 
+    async def confirm_removal(self, scope: str) -> None:
+        """Confirm a deletion or the revocations. They apply at once, but only the groups in effect confirm them."""
+        await self.confirmation.confirm_removal(scope)
+        if self._reconciler.list_awaited_workers(self._collect_reports(), self._context.view.generation):
+            await self.check_reports(Agreement.QUORUM)
+
     async def confirm_replacement(self) -> None:
         await self.confirmation.confirm_change(CLUSTER_SCOPE)
         await self._confirm_fence()
@@ -185,14 +191,14 @@ class Recovery:
                 await view.refresh()
                 return Outcome.REFRESHED
             case machine.Compare(counts_reports):
-                return Compared(
-                    self._collect_reports() if counts_reports else 0, table.list_divergent_records(), view.version
-                )
-            case machine.Recheck(Compared(workers, records), view_state):
+                workers = self._collect_reports() if counts_reports else 0
+                is_known = not (workers and self._reconciler.list_awaited_workers(workers, view.generation))
+                return Compared(workers, table.list_divergent_records(), view.version, has_known_placement=is_known)
+            case machine.Recheck(Compared(_, records) as comparison, view_state):
                 view.invalidate(records if view_state == "reloaded" else ())
                 await view.refresh()
                 records = {scope: each for scope, each in records.items() if table.is_divergent(scope, each)}
-                return Compared(workers, records, view.version, view_state)
+                return replace(comparison, divergent_records=records, store_version=view.version, view_state=view_state)
             case Action.COUNT_REPORTS:
                 has_quorum = await self._reconciler.can_reconcile(self._collect_reports())
                 return Outcome.QUORUM_REPORTED if has_quorum else Outcome.NOTHING_PENDING
@@ -278,7 +284,10 @@ class Recovery:
         if state == "reconciling":  # Empty workers hide no confirmed record while S + 1 members have kept their disks.
             remedy, minimum_count = EMPTY_WORKER_REMEDY, context.cluster.fault_threshold + 1
         reason = self._describe_missing_reports(context.find_reportable_workers(), report_count)
-        if not reason and state == "reconciling" and (workers := self._reconciler.awaited_workers):
+        workers = self._reconciler.awaited_workers
+        if state == "active":
+            workers = self._reconciler.list_awaited_workers(context.find_reportable_workers(), context.view.generation)
+        if not reason and workers:
             reason = f"the absent workers {workers} may have replaced others; start them with valid keys"
         reason = reason or self._describe_missing_reports(self._collect_reports(), report_count) or "in progress"
         responsive_count = min(context.count_members(registry.get_responsive_bitmap(list(registry.links))))

@@ -138,10 +138,11 @@ class RecordPublisher:
         return is_incomplete
 
     def replace_job_record(self, worker_index: int, version: RecordVersion) -> None:
-        """Send the view's job record `version` to an unverified worker, whose earlier one may be unconfirmed."""
+        """Send a job record or a seal to an unverified worker, whose own job record may be unconfirmed."""
         link, number = self._context.registry.links[worker_index], self._context.view.generation.number
-        payload = encode_record(self.table.get_records(get_record_scope(version.name))[version])
-        link.send_record(StoreRecord(version.name, number, link.digest_message_count, replaces_job=True), payload)
+        if link.connection.queued_bytes < MAXIMUM_RECORD_BACKLOG_BYTES:
+            payload = encode_record(self.table.get_records(get_record_scope(version.name))[version])
+            link.send_record(StoreRecord(version.name, number, link.digest_message_count, replaces_job=True), payload)
 
     def publish_pending_records(self, workers: int, scope: str) -> None:
         """Send those records of `scope` that have not been on Q workers of each group yet."""

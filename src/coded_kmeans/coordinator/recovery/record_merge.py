@@ -190,7 +190,8 @@ class JobMerge:
         ]
 
         context = self._context
-        if copies and not context.contains_quorums(build_bitmap(context.registry.links)):
+        is_complete = copies or any(each.state == "validating" for each in stored)
+        if is_complete and not context.contains_quorums(build_bitmap(context.registry.links)):
             raise UnavailableError("workers that may hold a complete upload disconnected during the reconciliation")
 
         def count_shares(staging: Staging) -> int:
@@ -203,7 +204,9 @@ class JobMerge:
         for staging in sorted(stored + copies, key=lambda each: -count_shares(each)):
             if writes.get(staging.format_key()) or staging.upload_id in ended_ids:
                 continue
-            if staging.upload_id not in selected_ids and (count_shares(staging) or staging in stored):
+            # A snapshot can have a complete upload whose shares and record its verdict has deleted since.
+            is_stored = staging in stored and (staging.state == "storing" or staging.staging_id in copied_ids)
+            if staging.upload_id not in selected_ids and (count_shares(staging) or is_stored):
                 writes[staging.format_key()] = staging
                 selected_ids.add(staging.upload_id)
             else:

@@ -283,7 +283,7 @@ class RecordTable:
                 )
                 kind = parse_object_name(version.name)[1]
                 progress = context.view.jobs.get(scope)
-                if difference == "superseded" and progress and progress.job.state != "succeeded":
+                if difference == "superseded" and progress:
                     continue  # It may be a confirmed record whose successor has no copies yet.
                 is_republished = progress is not None or (
                     kind in ("placement", "generation", "readmission") and difference != "superseded"
@@ -304,14 +304,18 @@ class RecordTable:
         return copies
 
     def list_outdated_jobs(self, workers: int) -> dict[RecordVersion, int]:
-        """Return each job record of the view, with those of `workers` whose latest record of that job is earlier."""
+        """Return those of `workers` whose latest job record is superseded, by the version that they lack.
+
+        That is the view's job record, or the seal of a job that has succeeded.
+        """
         outdated: dict[RecordVersion, int] = {}
         for job_id in self._context.view.jobs if workers else ():
-            for version in self.list_differences(job_id):
-                if (replicas := self.get_replicas(version) & workers) and parse_object_name(version.name)[1] == "job":
-                    for current, record in self.get_records(job_id).items():
-                        if isinstance(record, JobRecord) and (lacking := replicas & ~self.get_replicas(current)):
-                            outdated[current] = outdated.get(current, 0) | lacking
+            versions = [each for each in self.list_differences(job_id) if parse_object_name(each.name)[1] == "job"]
+            if replicas := functools.reduce(operator.or_, map(self.get_replicas, versions), 0) & workers:
+                records = self.get_records(job_id).items()
+                current = next(version for version, record in records if isinstance(record, JobRecord | Seal))
+                if lacking := replicas & ~self.get_replicas(current):
+                    outdated[current] = lacking
         return outdated
 
     def _report_unknown_job(self, worker_index: int, job_id: str) -> None:

@@ -1,0 +1,1 @@
+# Which reports prove which records
