@@ -26,7 +26,7 @@ def start_job(parameters, source, holder_rows):
     uploads = list_uploads(holder_rows)
     if source is None:
         return Reference.create_from_uploads(parameters, uploads, len(uploads))
-    state = source.quantized_centers, source.is_withheld, len(uploads), source.fallback
+    state = source.quantized_centers, source.is_withheld, len(uploads), source.fallback, source.history
     reference = Reference.create_from_state(parameters, *state)
     size = choose_large_cluster_size(parameters.get_release_size(len(uploads)), parameters.minimum_cluster_size)
     reference.reseed_centers(source.cluster_counts, uploads, large_cluster_size=size)

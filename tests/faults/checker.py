@@ -5,6 +5,7 @@ Usage: python -m tests.faults.checker FILE. The exit status is 1 if a promise is
 
 import argparse
 import bisect
+import hashlib
 import itertools
 import json
 import math
@@ -82,7 +83,33 @@ def is_center_released(job, iteration, holders, member_holders):
     return iteration == job["iteration_count"] and all((member_holders != each).sum() not in (1, 2) for each in holders)
 
 
-def update_centers(job, iteration, rows_by_upload, centers, is_withheld):
+def is_change_exposing(job, rows, earlier_rows):
+    """Apply "Release history" in docs/protocol.md to two multisets of rows."""
+    weights = Counter(rows)
+    weights.subtract(earlier_rows)
+    feature_count = len(next(iter(weights), ()))
+    words = np.frombuffer(hashlib.shake_128(b"release history").digest(8 * feature_count), "<u8").astype(object)
+    coefficients = words >> 4 + job["precision_bits"] + (feature_count - 1).bit_length()
+    terms = [(weight, coefficients.dot(np.array(row, object))) for row, weight in weights.items() if weight]
+    s0, s1, s2, s3, s4 = (sum(weight * value**power for weight, value in terms) for power in range(5))
+    determinant = s0 * (s2 * s4 - s3 * s3) - s1 * (s1 * s4 - s2 * s3) + s2 * (s1 * s3 - s2 * s2)
+    is_exposing = abs(s0) <= 2 and bool(s0 or s1) and determinant == 0
+    assert is_exposing or sum(abs(weight) for weight, _ in terms) not in (1, 2)
+    return is_exposing
+
+
+def apply_history(job, history, index, holders, members, member_holders):
+    """Return whether `history` allows the final release of center `index`, and in that case record it."""
+    if not 1 < (job["minimum_release_size"] or 10) < 2 ** job["precision_bits"] or len(holders) == 1:
+        return True
+    foreign_rows = {(each, index): Counter(map(tuple, members[member_holders != each].tolist())) for each in holders}
+    is_exposing = any(is_change_exposing(job, rows, history.get(key, {})) for key, rows in foreign_rows.items())
+    if is_allowed := not is_exposing or len(members) >= 64 * 2 ** job["precision_bits"]:
+        history |= foreign_rows
+    return is_allowed
+
+
+def update_centers(job, iteration, rows_by_upload, centers, is_withheld, history):
     """Means are rounded half up. An empty cluster keeps its center, and whether that is withheld."""
     rows = np.concatenate(list(rows_by_upload.values()))
     holders = np.repeat([key[0] for key in rows_by_upload], list(map(len, rows_by_upload.values())))
@@ -90,7 +117,10 @@ def update_centers(job, iteration, rows_by_upload, centers, is_withheld):
     for index in np.unique(labels):
         members = rows[labels == index]
         updated[index] = (2 * members.sum(axis=0) + len(members)) // (2 * len(members))
-        is_withheld[index] = not is_center_released(job, iteration, np.unique(holders), holders[labels == index])
+        is_released = is_center_released(job, iteration, np.unique(holders), holders[labels == index])
+        if is_released and iteration == job["iteration_count"]:
+            is_released = apply_history(job, history, index, np.unique(holders), members, holders[labels == index])
+        is_withheld[index] = not is_released
     return updated, is_withheld
 
 
@@ -342,7 +372,7 @@ class JobChecker:
         model = StartModel(job, list(rows.values()), quantize_values(job["upper_bounds"], job).tolist(), bool(source))
         self._report.counts["warm starts" if source else "k-means++ starts"] += 1
         if source:
-            return model.start_from_job(source, holders, release_size)
+            return replace(model.start_from_job(source, holders, release_size), history=dict(source.history))
         return model.start_from_sample(holders, release_size)
 
     def _check_results(self, final_states):
@@ -365,7 +395,7 @@ class JobChecker:
                 self._check(3, False, "a job without rows has a result", download)
                 continue
             while len(centers) <= iteration:
-                updated = update_centers(self._job, len(centers), rows, centers[-1], flags[-1])
+                updated = update_centers(self._job, len(centers), rows, centers[-1], flags[-1], start.history)
                 centers, flags = [*centers, updated[0]], [*flags, updated[1]]
             self._check_centers(download, centers[iteration], flags[iteration])
             has_statistics = bool(statistics := response.get("statistics"))

@@ -1,11 +1,11 @@
-"""`C_0` of seeding version 3, from "Initial centers" in docs/protocol.md. It imports nothing from the system.
+"""`C_0` of seeding version 4, from "Initial centers" in docs/protocol.md. It imports nothing from the system.
 
 It covers sources of that version, a `minimum_cluster_size` of 1, and at most 128 uploads.
 """
 
 import hashlib
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -24,6 +24,8 @@ class JobState:
     holders: frozenset
     release_size: int
     counts: np.ndarray | None = None
+    history: dict = field(default_factory=dict)
+    """By holder and cluster, the multiset of the other holders' rows in the latest release to that holder."""
 
 
 def compute_distances(rows, centers):

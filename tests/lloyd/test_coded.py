@@ -134,7 +134,9 @@ def test_totals_have_the_cluster_counts_of_each_holder(cluster_count):
     first, second, third = map(reference.compute_totals, case.holder_rows)
     counts = [totals[:, -1] for totals in (first + third, 0 * first, second, 0 * first)]
     expected = np.column_stack([first + second + third, *counts])
-    np.testing.assert_array_equal(runner.layout.decode_centers(runner.objects[name]), expected)
+    totals, higher_sums = np.hsplit(runner.layout.decode_centers(runner.objects[name]), [expected.shape[1]])
+    np.testing.assert_array_equal(totals, expected)
+    assert higher_sums.shape[1] == 16 and higher_sums[:, ::2].any(axis=0).all() and not higher_sums[:, 1::2].any()
 
 
 def test_transfer_adds_and_moves_each_part():

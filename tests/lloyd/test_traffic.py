@@ -71,7 +71,7 @@ def prepare_pass(network, block_count):
 
 def prepare_update(network):
     size = network.group.size
-    store_inputs(network, totals=np.ones((size, 8, 8), np.uint64), centers=np.ones((size, 8, 4), np.uint64))
+    store_inputs(network, totals=np.ones((size, 8, 20), np.uint64), centers=np.ones((size, 8, 4), np.uint64))
     return partial(
         build_program,
         task=UpdateTask(

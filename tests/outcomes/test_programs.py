@@ -56,7 +56,8 @@ def test_passes_and_statistics_equal_the_reference(group, cluster_count, outcome
     ranges = ((0, 1),), ((1, 1 + runner.layout.count_blocks(90)),)
     totals = decode_values(runner, runner.run_pass(segments, centers, count_ranges=ranges)["totals"])[0]
     holder_counts = [reference.compute_totals(rows[:, :2])[:, -1:] for rows in uploads]
-    np.testing.assert_array_equal(totals, np.hstack([reference.compute_totals(features), *holder_counts]).ravel())
+    expected = np.hstack([reference.compute_totals(features), *holder_counts])
+    np.testing.assert_array_equal(totals.reshape(len(expected), -1)[:, :-8], expected)  # Higher power sums follow.
 
     parts = [runner.run_pass([each], centers, needs_totals=False) for each in segments]
     assert parts[1].keys() == {"labels", "outcomes"}

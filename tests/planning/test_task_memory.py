@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from coded_kmeans.api.records import JobRecord, Manifest
 from coded_kmeans.api.requests import Segment
-from coded_kmeans.api.tasks import AssignTask, PerturbTask, ReseedTask, SeedTask, UpdateTask
+from coded_kmeans.api.tasks import AssignTask, HistoryUpdate, PerturbTask, ReseedTask, SeedTask, UpdateTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.release import choose_release_rule
@@ -74,6 +74,23 @@ def test_batches_of_many_holders(holder_count, release_size, is_split):
     assert sum(batch_sizes) == holder_count and (len(batch_sizes) > 1) == is_split
 
 
+@pytest.mark.parametrize("budget_mib", [512, 2**17])
+@pytest.mark.parametrize("cluster_count", [1, 2])
+def test_powers_of_the_largest_batches_fit_the_memory_and_a_frame(cluster_count, budget_mib):
+    cluster = replace(draw_scenario(0).cluster, worker_memory_budget_bytes=budget_mib << 20)
+    parameters = create_job(cluster_count, 1, 16).parameters
+    block_limit = choose_batch_block_limit(cluster, parameters)
+    sizes = {"segment_row_count": 1, "batch_block_limit": block_limit, "surplus_count": cluster.group.surplus_count}
+    job = JobRecord(job_id="0", parameters=parameters, initial_centers=(), cutoff=None, created_at=0, **sizes)
+    segments = (Segment("", 0, 1024 * cluster.group.block_row_count),) * min(block_limit // 256, 2**15)
+    manifests = [Manifest(holder=holder, name="", sequence=0, fingerprint="", segments=segments) for holder in "ab"]
+    block_count = 1024 * max(plan_batches(cluster, job, manifests)[0])
+    task = AssignTask(parameters, (), block_count, "", True, True, count_ranges=(((0, block_count),), ()))
+    cost = build_program(cluster.group, task).predict_cost()
+    assert cost.peak_memory_bytes <= compute_attempt_memory_limit(cluster.worker_memory_budget_bytes)
+    assert cost.largest_message_bytes <= MAXIMUM_PAYLOAD_BYTES / 2
+
+
 @pytest.mark.parametrize("group", [(4, 1, 1), (9, 2, 2, 2), (15, 4, 4, 2), (27, 8, 8, 2)])
 def test_trials_of_one_task_fit_512_mib(group):
     group, plan = GroupParameters(*group), SeedingPlan(create_job(64, 32, 16).parameters, SAMPLE_ROW_COUNT)
@@ -118,7 +135,8 @@ print(open("/proc/self/status").read().split("VmHWM:")[1].split()[0])
 def test_part_of_a_large_update_fits_512_mib_and_reserves_its_memory(group, cluster_count, feature_count, holder_count):
     group, parameters = GroupParameters(*group), create_job(cluster_count, feature_count, 16).parameters
     rule = choose_release_rule(parameters, holder_count, parameters.iteration_count)
-    count = choose_updated_cluster_count(ShareLayout(group, parameters), 10**6, rule, 512 << 20)
-    task = UpdateTask(parameters, 10**6, ("totals",), "centers", None, rule, cluster_range=(0, count))
+    count = choose_updated_cluster_count(ShareLayout(group, parameters), 10**6, rule, 512 << 20, holder_count)
+    history = HistoryUpdate(holder_count, indexes := tuple(range(holder_count)), "history", indexes)
+    task = UpdateTask(parameters, 10**6, ("totals",), "centers", None, rule, cluster_range=(0, count), history=history)
     check_task_size(group, task, 512 << 20)
     assert reserves_memory(task, group)

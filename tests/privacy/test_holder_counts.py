@@ -32,7 +32,7 @@ def run_update(recorder, totals, centers):
 
 
 def create_totals(first_holder_count):
-    return np.array([[5, ROW_COUNT, first_holder_count, ROW_COUNT - first_holder_count]])
+    return np.array([[5, ROW_COUNT, first_holder_count, ROW_COUNT - first_holder_count, *[0] * 8]])
 
 
 def measure_leak(workers, first_holder_counts, *expected_errors):

@@ -13,6 +13,7 @@ from coded_kmeans import Client, JobSpec
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, RefusedError, UnavailableError
 from coded_kmeans.evaluation.reference_state import load_state, save_state
 from coded_kmeans.lloyd.reference import Reference
+from coded_kmeans.lloyd.reference_history import ReleaseHistory
 from tests.cli.support import CommandRunner, wait_until
 from tests.cluster.test_exactness import pause_workers
 from tests.coordinator.support import start_cluster
@@ -49,10 +50,12 @@ def run_source(cluster, uploads=SOURCE_ROWS, **options):
 
 
 def continue_reference(job, source, uploads, flags_all_centers=False, minimum_source_count=0):
-    """For a source that started from a file, the job must have no new holder."""
+    """For a source that started from a file, the job must have no new holder. A history must be of "a" and "b"."""
     is_withheld = source.is_withheld | (source.cluster_counts < minimum_source_count)
+    sums = source.history and source.history.list_sums("ab")
+    history = sums and ReleaseHistory.create(sums, list(uploads), len(is_withheld))
     reference = Reference.create_from_state(
-        job.parameters, source.quantized_centers, is_withheld, len(uploads), source.fallback
+        job.parameters, source.quantized_centers, is_withheld, len(uploads), source.fallback, history
     )
     counts = source.cluster_counts if source.cluster_counts.any() else None  # A source of an earlier release has none.
     reference.reseed_centers(counts, list_chunked_uploads(uploads.values()))
@@ -193,7 +196,7 @@ def test_empty_center_becomes_a_row_that_is_withheld(cluster, minimum_cluster_si
     wait_for_deletion(cluster, source_id)
     finish_job(cluster, job_id, SOURCE_ROWS, expected)
     assert expected.cluster_counts.tolist() == [10, 1, 10]
-    assert expected.is_withheld.tolist() == [False, True, False]
+    assert expected.is_withheld.tolist() == [False, True, True]  # The last center has lost only that row.
     assert (expected.quantized_centers[1].tolist() == [250, 240]) == (minimum_cluster_size == 1)
 
 
@@ -211,9 +214,9 @@ def test_reference_reseeds_from_a_state_unless_an_earlier_release_saved_it(tmp_p
 
     assert compute_outlier_label("first.toml", "--save-state") == 2
     assert compute_outlier_label("next.toml", "--source-state") == 1
-    assert np.isnan(np.load(tmp_path / "plain/centers.npy")[:, 0]).tolist() == [False, True, False]
+    assert np.isnan(np.load(tmp_path / "plain/centers.npy")[:, 0]).tolist() == [False, True, True]
     version_1_state = json.loads((tmp_path / "state").read_text()) | {"format_version": 1}
-    del version_1_state["column_digest"], version_1_state["cluster_counts"]
+    del version_1_state["column_digest"], version_1_state["cluster_counts"], version_1_state["release_history"]
     (tmp_path / "state").write_text(json.dumps(version_1_state))
     assert compute_outlier_label("next.toml", "--source-state") == 2
 

@@ -19,7 +19,7 @@ from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.lloyd.layout import ReleaseKind, ShareKind, ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
 
-RECORD_FORMAT_VERSION = 5
+RECORD_FORMAT_VERSION = 6
 """Earlier versions lack fields that have defaults here. `migrations.py` converts what a default cannot express."""
 WITHDRAWAL_CAPACITY = 4096
 """Keeps a job's record within one metadata value."""
@@ -89,10 +89,14 @@ class WarmStart(msgspec.Struct, frozen=True, kw_only=True):
     """Whether `fallback` may have centers of a file, which no warm start has perturbed since."""
     added_cluster_count: int = 0
     """The job's `cluster_count` less the source's."""
+    history: str | None = None
+    """The source's `Commit.history`."""
+    history_holders: tuple[str, ...] = ()
+    """Those of `history`, sorted."""
 
     @property
-    def object_names(self) -> tuple[str, str | None, str | None, str | None]:
-        return self.centers, self.release, self.counts, self.fallback
+    def object_names(self) -> tuple[str, str | None, str | None, str | None, str | None]:
+        return self.centers, self.release, self.counts, self.fallback, self.history
 
 
 class SegmentRange(NamedTuple):
@@ -270,10 +274,17 @@ class Commit(msgspec.Struct, frozen=True):
     """The home group's object with the job's fallback centers, for a warm start. It is never served."""
     statistics: str | None = None
     """The home group's object with the noisy statistics of the clusters, in the last commit of a job with outcomes."""
+    history: str | None = None
+    """The home group's object with the release history after the final update, for a warm start. It is never served."""
 
     def get_home_objects(self) -> dict[ShareKind, str | None]:
         """Return the objects that only the home group has. Each kind is also the name of its field."""
-        return {"counts": self.counts, "fallback": self.fallback, "statistics": self.statistics}
+        return {
+            "counts": self.counts,
+            "fallback": self.fallback,
+            "statistics": self.statistics,
+            "history": self.history,
+        }
 
     @property
     def object_names(self) -> list[str]:

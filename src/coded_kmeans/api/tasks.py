@@ -25,7 +25,7 @@ class AssignTask(Message, frozen=True, tag="assign"):
     """The stored masks that the attempt consumes. They are no `inputs`, because nothing waits for them."""
     mask_format: MaskFormat | None = None
     count_ranges: CountRanges = ()
-    """Each entry adds one column to the totals: the cluster counts of that holder's rows."""
+    """Each entry adds `parameters.power_sum_count` columns to the totals: the power sums of that holder's rows."""
 
     @property
     def inputs(self) -> tuple[str, ...]:
@@ -48,6 +48,18 @@ class JoinTask(Message, frozen=True, tag="join"):
         return self.labels + self.totals + self.outcomes
 
 
+class HistoryUpdate(msgspec.Struct, frozen=True):
+    """Makes an update store a release history of `holder_count` holders."""
+
+    holder_count: int
+    job_indexes: tuple[int, ...]
+    """The index among them of each holder of the totals."""
+    previous: str | None = None
+    """The history of the job's source, or the output of the update's previous part."""
+    previous_indexes: tuple[int, ...] = ()
+    """The index of each holder of `previous`."""
+
+
 class UpdateTask(Message, frozen=True, tag="update"):
     parameters: JobParameters
     row_count: int
@@ -62,10 +74,12 @@ class UpdateTask(Message, frozen=True, tag="update"):
     """Whether the cluster counts are an output too."""
     cluster_range: tuple[int, int] | None = None
     """The start and end of the clusters that a part of the update recomputes. The others keep their center and flag."""
+    history: HistoryUpdate | None = None
 
     @property
     def inputs(self) -> tuple[str, ...]:
-        return (self.centers, *self.totals, *filter(None, [self.release]))
+        history = self.history.previous if self.history else None
+        return (self.centers, *self.totals, *filter(None, [self.release, history]))
 
 
 class StatisticsTask(Message, frozen=True, tag="statistics"):
@@ -91,7 +105,7 @@ class TransferPart(msgspec.Struct, frozen=True):
     inputs: tuple[str, ...]
     block_count: int = 1
     holder_count: int = 0
-    """The number of count columns that `AssignTask.count_ranges` has added to totals."""
+    """The number of holders whose columns `AssignTask.count_ranges` has added to totals."""
 
 
 class TransferTask(Message, frozen=True, tag="transfer"):
@@ -250,7 +264,7 @@ class PerturbTask(Message, frozen=True, tag="perturb"):
 
 
 class CopyTask(Message, frozen=True, tag="copy"):
-    """Makes fresh sharings, in the layout of its job, of another job's centers, release, counts and fallback."""
+    """Makes fresh sharings, in the layout of its job, of the objects of a warm start's source."""
 
     parameters: JobParameters
     centers: str
@@ -259,10 +273,12 @@ class CopyTask(Message, frozen=True, tag="copy"):
     fallback: str | None = None
     added_cluster_count: int = 0
     """The copies end with zeros for so many clusters."""
+    history: str | None = None
+    history_holder_count: int = 0
 
     @property
     def inputs(self) -> tuple[str, ...]:
-        return (self.centers, *filter(None, [self.release, self.counts, self.fallback]))
+        return (self.centers, *filter(None, [self.release, self.counts, self.fallback, self.history]))
 
 
 class ValidateTask(Message, frozen=True, tag="validate"):
@@ -306,6 +322,8 @@ class ResultPart(msgspec.Struct, frozen=True, array_like=True):
     """The attempt's id completes the name of the output."""
     row_counts: tuple[int, ...] = ()
     """For labels, those of the batch's segments."""
+    holder_count: int = 0
+    """That of a history."""
 
 
 class ResultTransferTask(Message, frozen=True, tag="result-transfer"):

@@ -12,6 +12,7 @@ from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_same_coordinates
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.reference import Fallback, Reference
+from coded_kmeans.lloyd.reference_history import ReleaseHistory
 from coded_kmeans.lloyd.release import (
     choose_large_cluster_size,
     choose_minimum_source_count,
@@ -23,7 +24,7 @@ from coded_kmeans.storage.files import write_private_file
 
 
 class _State(msgspec.Struct, frozen=True):
-    format_version: Literal[1, 3, 4]
+    format_version: Literal[1, 3, 4, 5]
     parameters: JobParameters
     holders: list[str]
     quantized_centers: list[list[int]]
@@ -36,13 +37,15 @@ class _State(msgspec.Struct, frozen=True):
     fallback_centers: list[list[int]] | None = None
     """Quantized. A job before seeding version 3 has none."""
     is_fallback_from_file: bool = False
+    release_history: dict[str, list[list[int]]] = {}
+    """By holder, cluster and power. A job before seeding version 4 has none."""
 
 
 def save_state(
     path: Path, parameters: JobParameters, holders: Sequence[str], reference: Reference, column_digest: str | None
 ) -> None:
     state = _State(
-        4,
+        5,
         parameters,
         list(holders),
         reference.quantized_centers.tolist(),
@@ -51,6 +54,7 @@ def save_state(
         reference.cluster_counts.tolist(),
         reference.fallback.quantized_centers.tolist() if reference.fallback else None,
         bool(reference.fallback and reference.fallback.is_from_file),
+        reference.history.list_sums(holders) if reference.history else {},
     )
     try:
         write_private_file(path, msgspec.json.encode(state))
@@ -79,7 +83,9 @@ def load_state(
         Fallback(np.array(state.fallback_centers), state.is_fallback_from_file) if state.fallback_centers else None
     )
     centers = np.array(state.quantized_centers)
-    reference = Reference.create_from_state(parameters, centers, is_withheld, len(holders), fallback)
+    sums = state.release_history
+    history = ReleaseHistory.create(sums, holders, parameters.cluster_count) if sums else None
+    reference = Reference.create_from_state(parameters, centers, is_withheld, len(holders), fallback, history)
     projects_centers = projects_flagged_centers(parameters, holders, state.holders)
     large_cluster_size = choose_large_cluster_size(source_size, state.parameters.minimum_cluster_size)
     has_new_holder = not set(holders) <= set(state.holders)

@@ -9,11 +9,12 @@ import numpy as np
 from coded_kmeans.circuits.tournament import build_argmin_circuit, build_masked_argmin_circuit, plan_tournament
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.lloyd.history import compute_powers
 from coded_kmeans.lloyd.layout import CountRanges
 from coded_kmeans.lloyd.outcomes import append_key_words, select_clustered_columns, select_counted_columns
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.products import multiply_matrices
-from coded_kmeans.lloyd.sums import append_holder_weights, sum_clusters
+from coded_kmeans.lloyd.sums import append_holder_powers, sum_clusters
 from coded_kmeans.mpc.masks.direct import convert_in_slices
 from coded_kmeans.mpc.masks.format import STORED_GUARD_BITS, MaskFormat
 from coded_kmeans.mpc.masks.labels import compute_label_masks, convert_with_label_masks
@@ -93,6 +94,12 @@ def _select_nearest_with_masks(scores: Sharing, masks: ValueMasks | LeaderMasks)
     return evaluate_circuit(build_masked_argmin_circuit(cluster_count, bit_count, STORED_GUARD_BITS, rounds), *words)
 
 
+def _append_holder_columns(rows: Sharing, parameters: JobParameters, count_ranges: CountRanges) -> Sharing:
+    rows = select_clustered_columns(rows, parameters)
+    powers = compute_powers(rows, parameters) if parameters.has_release_history else rows[-1:]
+    return rearrange(functools.partial(append_holder_powers, count_ranges), rows, powers)
+
+
 def assign_rows(
     rows: Sharing,
     centers: Sharing,
@@ -103,7 +110,7 @@ def assign_rows(
     mask_names: Sequence[str] = (),
     count_ranges: CountRanges = (),
 ) -> Assignment:
-    """Label rows[feature + weight, block * lane] by their nearest centers. `count_ranges` adds counts to the totals.
+    """Label rows[feature + weight, block * lane] by their nearest centers. `count_ranges` adds sums by holder.
 
     An early batch waits at the first use of `centers`, so that is as late as possible.
     """
@@ -112,8 +119,7 @@ def assign_rows(
     sums_outcomes = bool(parameters.outcome_names) and not needs_totals
     needs_sums, row_copies = needs_totals or sums_outcomes, create_copies(rows)
     if count_ranges:
-        append_weights = functools.partial(append_holder_weights, count_ranges)
-        row_copies = [rearrange(append_weights, select_clustered_columns(each, parameters)) for each in row_copies]
+        row_copies = [_append_holder_columns(each, parameters, count_ranges) for each in row_copies]
 
     def select_summed_columns(values: Sharing) -> Sharing:
         if sums_outcomes:

@@ -23,7 +23,7 @@ from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.lloyd.parameters import JobParameters
 
 ShareKind: TypeAlias = Literal[
-    "rows", "centers", "totals", "release", "counts", "fallback", "labels", "outcomes", "statistics"
+    "rows", "centers", "totals", "release", "counts", "fallback", "history", "labels", "outcomes", "statistics"
 ]
 ReleaseKind: TypeAlias = Literal["release", "centers"]
 """The kinds of object that holders may download as centers. One of kind "centers" has no flags."""
@@ -59,15 +59,15 @@ class ShareLayout:
     def get_format(self, kind: ShareKind, block_count: int = 1, holder_count: int = 0) -> ObjectFormat:
         """Return the format of an object. Only that of rows and labels depends on `block_count`.
 
-        rows[feature + weight, block * lane], centers[center, feature], totals[center, feature + count + holder],
-        release[center, feature + flag], counts[center, 1] and labels[bit, block]. Only the last totals of a job can
-        count by holder. A fallback has the format of centers.
+        rows[feature + weight, block * lane], centers[center, feature], release[center, feature + flag],
+        totals[center, feature + count + power * holder], history[center, power * holder], counts[center, 1] and
+        labels[bit, block]. Only the last totals of a job can have sums by holder. A fallback has the format of centers.
 
         With outcomes, `encode_rows` describes further columns of the rows. The last pass then stores the exact
         outcomes[1, center * (count + outcome) + key word], and holders download statistics[center, size + rate].
         """
         cluster_count, feature_count = self.parameters.cluster_count, self.parameters.feature_count
-        outcome_count = self.parameters.outcome_count
+        outcome_count, holder_width = self.parameters.outcome_count, self.parameters.power_sum_count * holder_count
         match kind:
             case "rows":
                 column_count = feature_count + 1 + outcome_count + bool(outcome_count)
@@ -75,7 +75,9 @@ class ShareLayout:
             case "centers" | "fallback":
                 return ObjectFormat(PRIME_FIELD, (cluster_count, feature_count))
             case "totals":
-                return ObjectFormat(PRIME_FIELD, (cluster_count, feature_count + 1 + holder_count))
+                return ObjectFormat(PRIME_FIELD, (cluster_count, feature_count + 1 + holder_width))
+            case "history":
+                return ObjectFormat(PRIME_FIELD, (cluster_count, holder_width))
             case "release":
                 return ObjectFormat(PRIME_FIELD, (cluster_count, feature_count + 1))
             case "counts":

@@ -7,12 +7,14 @@ import msgspec
 DEFAULT_MAXIMUM_CLIPPED_FRACTION = 0.01
 DEFAULT_MINIMUM_RELEASE_SIZE = 10
 DEFAULT_STATISTICS_EPSILON = 1.0
+POWER_SUM_COUNT = 5
+"""Per cluster and holder, in the totals of the final update and in the release history. The first is the row count."""
 RELEASE_MARGIN_BITS = 6
 """From `2**(precision_bits + 6)` rows, one row moves a center by at most 1/64 of a step (journal/release-margin.md)."""
 SEEDING_VERSION = 4
 """Of every new job. In version 1, initial centers are rows. In version 2, each job perturbs withheld centers anew.
 
-Up to version 3, the release rule has no margin.
+Up to version 3, the release rule has no margin and no history.
 """
 
 
@@ -113,6 +115,15 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def has_release_margin(self) -> bool:
+        return self.seeding_version > 3
+
+    @property
+    def power_sum_count(self) -> int:
+        """The columns per holder in the totals of the final update. A job without a release history has only counts."""
+        return POWER_SUM_COUNT if self.has_release_history else 1
+
+    @property
+    def has_release_history(self) -> bool:
         return self.seeding_version > 3
 
     def get_release_size(self, holder_count: int) -> int:

@@ -17,7 +17,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coded_kmeans.errors import InvalidInputError
-from coded_kmeans.lloyd.parameters import DEFAULT_MINIMUM_RELEASE_SIZE, RELEASE_MARGIN_BITS, JobParameters
+from coded_kmeans.lloyd.history import generate_fingerprint_coefficients
+from coded_kmeans.lloyd.parameters import (
+    DEFAULT_MINIMUM_RELEASE_SIZE,
+    POWER_SUM_COUNT,
+    RELEASE_MARGIN_BITS,
+    JobParameters,
+)
+from coded_kmeans.lloyd.reference_history import ReleaseHistory, sum_powers
 from coded_kmeans.lloyd.seeding.reference import (
     Upload,
     choose_centers,
@@ -53,13 +60,14 @@ class Reference:
 
     `is_withheld`, of shape (k,), marks the centers that a job with rows of `holder_count` holders withholds. It does
     not affect Lloyd; holders see only the `released_` centers. `cluster_counts` are the row counts of the last update.
-    `fallback` is None before seeding version 3.
+    `fallback` is None before seeding version 3, and `history` until a final update of the chain has tested holders.
     """
 
     def __init__(self, parameters: JobParameters, initial_centers: NDArray[Any], *, holder_count: int = 2) -> None:
         self._holder_count, self._release_size = holder_count, parameters.get_release_size(holder_count)
         self.is_withheld: NDArray[np.bool_] = np.zeros(parameters.cluster_count, bool)
         self.cluster_counts: NDArray[np.int64] = np.zeros(parameters.cluster_count, np.int64)
+        self.history: ReleaseHistory | None = None
         self._parameters = parameters
         self._max_coordinate = (1 << parameters.precision_bits) - 1
         self._lower_bounds = np.array(parameters.lower_bounds, np.float64)
@@ -84,8 +92,9 @@ class Reference:
         is_withheld: NDArray[Any],
         holder_count: int,
         fallback: Fallback | None = None,
+        history: ReleaseHistory | None = None,
     ) -> Self:
-        """Start from `quantized_centers`, their flags and their `fallback`, such as those of an earlier job.
+        """Start from `quantized_centers`, their flags, `fallback` and `history`, such as those of an earlier job.
 
         If they are fewer than `cluster_count`, `reseed_centers` must add the others before any other call.
         """
@@ -93,6 +102,7 @@ class Reference:
         reference = cls(parameters, lower_bounds, holder_count=holder_count)
         reference.quantized_centers, reference.is_withheld = quantized_centers.astype(np.int64), is_withheld.copy()
         reference.fallback = fallback if parameters.has_fallback_centers else None
+        reference.history = history if parameters.has_release_history else None
         return reference
 
     @classmethod
@@ -170,19 +180,32 @@ class Reference:
         return np.concatenate([np.empty(0, np.int32), *block_labels], dtype=np.int32)
 
     def compute_totals(self, rows: NDArray[Any]) -> Totals:
+        return self._compute_sums(rows, needs_power_sums=False)[0]
+
+    def _compute_sums(self, rows: NDArray[Any], needs_power_sums: bool) -> tuple[Totals, NDArray[Any]]:
+        """Return the totals, and the power sums[cluster, power] or zeros."""
         cluster_count, feature_count = self._shape
-        totals = self._create_totals()
+        totals, power_sums = self._create_totals(), np.zeros((cluster_count, POWER_SUM_COUNT), object)
         flat_indexes = np.arange(cluster_count * feature_count).reshape(self._shape)
         for block, labels in self._assign_blocks(rows):
             sums = np.bincount(flat_indexes.take(labels, axis=0).ravel(), block.ravel(), flat_indexes.size)
             totals[:, :-1] += sums.astype(np.int64).reshape(self._shape)
             totals[:, -1] += np.bincount(labels, minlength=cluster_count)
-        return totals
+            if needs_power_sums:
+                fingerprints = block.astype(np.uint64) @ generate_fingerprint_coefficients(self._parameters)[0]
+                power_sums += sum_powers(fingerprints, labels, cluster_count)
+        return totals, power_sums
 
-    def update(self, totals: Totals, final_holder_counts: NDArray[np.int64] | None = None) -> None:
+    def update(
+        self,
+        totals: Totals,
+        final_holder_counts: NDArray[np.int64] | None = None,
+        final_power_sums: NDArray[Any] | None = None,
+    ) -> None:
         """Move the center of each cluster of at least `minimum_cluster_size` rows to its mean, rounded half up.
 
-        Only the job's final update takes `final_holder_counts`: the row counts by holder and cluster.
+        Only the job's final update takes `final_holder_counts`: the row counts by holder and cluster. Without
+        final_power_sums[holder, cluster, power], it neither tests nor changes `history`.
         """
         sums, counts = totals[:, :-1], totals[:, -1:]
         if int(counts.max()) * self._max_coordinate >= 2**63:
@@ -190,7 +213,10 @@ class Reference:
         quotients, remainders = np.divmod(sums, np.maximum(counts, 1))
         means = quotients + (2 * remainders >= counts)
         is_recomputed = counts >= self._minimum_cluster_size
-        is_released = self._find_released(counts[:, 0], final_holder_counts)
+        is_released = self._find_released(counts[:, 0], final_holder_counts, final_power_sums)
+        if final_power_sums is not None:
+            history = self.history or ReleaseHistory(np.zeros_like(final_power_sums))
+            self.history = history.record_release(final_power_sums, is_recomputed[:, 0] & is_released)
         self.quantized_centers = np.where(is_recomputed, means, self.quantized_centers)
         self.cluster_counts = counts[:, 0].copy()
         self.is_withheld = np.where(is_recomputed[:, 0], ~is_released, self.is_withheld)
@@ -198,38 +224,51 @@ class Reference:
     def run_iteration(self, *holder_chunks: Iterable[NDArray[Any]], is_final: bool = False) -> None:
         """Make one pass over the chunks and update the centers. If `is_final`, each argument must be one holder's."""
         totals, holder_counts = self._create_totals(), np.zeros((len(holder_chunks), self._shape[0]), np.int64)
-        for holder_index, chunk_totals in self._iterate_chunk_totals(holder_chunks):
+        power_sums = np.zeros((*holder_counts.shape, POWER_SUM_COUNT), object)
+        needs_power_sums = is_final and self._tests_holders and self._parameters.has_release_history
+        for holder_index, chunk_totals, chunk_sums in self._iterate_chunk_sums(holder_chunks, needs_power_sums):
             totals += chunk_totals
             holder_counts[holder_index] += chunk_totals[:, -1]
-        self.update(totals, holder_counts if is_final else None)
+            power_sums[holder_index] += chunk_sums
+        self.update(totals, holder_counts if is_final else None, power_sums if needs_power_sums else None)
+
+    @property
+    def _tests_holders(self) -> bool:
+        """Whether the final update releases a small cluster's center according to who owns its rows."""
+        return self._holder_count > 1 and 1 < self._release_size <= self._max_coordinate
 
     def _find_released(
-        self, counts: NDArray[np.int64], final_holder_counts: NDArray[np.int64] | None
+        self, counts: NDArray[np.int64], final_holder_counts: NDArray[np.int64] | None, power_sums: NDArray[Any] | None
     ) -> NDArray[np.bool_]:
         """Return which clusters of `counts` rows have their recomputed center released."""
         if self._holder_count == 1 or self._release_size == 1:
             return counts >= self._release_size
         hides_rows = counts >> RELEASE_MARGIN_BITS * self._parameters.has_release_margin > self._max_coordinate
-        if final_holder_counts is not None and self._release_size <= self._max_coordinate:
+        if final_holder_counts is not None and self._tests_holders:
             if len(final_holder_counts) != self._holder_count:
                 raise ValueError(f"expected the counts of {self._holder_count} holders, got {len(final_holder_counts)}")
-            hides_rows |= ~np.isin(counts - final_holder_counts, (1, 2)).any(axis=0)
+            is_exposing = np.isin(counts - final_holder_counts, (1, 2)).any(axis=0)
+            if self.history and power_sums is not None:
+                is_exposing |= self.history.find_exposing_clusters(power_sums)
+            hides_rows |= ~is_exposing
         return hides_rows & (counts >= self._release_size)
 
-    def _iterate_chunk_totals(self, holder_chunks: Sequence[Iterable[NDArray[Any]]]) -> Iterator[tuple[int, Totals]]:
-        """Yield the holder's index and the totals of each chunk. At most one per thread, plus one, is in memory."""
+    def _iterate_chunk_sums(
+        self, holder_chunks: Sequence[Iterable[NDArray[Any]]], needs_power_sums: bool
+    ) -> Iterator[tuple[int, Totals, NDArray[Any]]]:
+        """Yield the holder's index and the sums of each chunk. At most one per thread, plus one, is in memory."""
 
-        def compute_chunk_totals(holder_index: int, chunk: NDArray[Any]) -> tuple[int, Totals]:
-            return holder_index, self.compute_totals(chunk)
+        def compute_chunk_sums(holder_index: int, chunk: NDArray[Any]) -> tuple[int, Totals, NDArray[Any]]:
+            return holder_index, *self._compute_sums(chunk, needs_power_sums)
 
         thread_count = min(os.cpu_count() or 1, MAX_THREAD_COUNT)
-        pending: deque[Future[tuple[int, Totals]]] = deque()
+        pending: deque[Future[tuple[int, Totals, NDArray[Any]]]] = deque()
         with ThreadPoolExecutor(thread_count) as executor:
             for holder_index, chunks in enumerate(holder_chunks):
                 for chunk in chunks:
                     if len(pending) == thread_count:
                         yield pending.popleft().result()
-                    pending.append(executor.submit(compute_chunk_totals, holder_index, chunk))
+                    pending.append(executor.submit(compute_chunk_sums, holder_index, chunk))
             yield from (future.result() for future in pending)
 
     def _create_totals(self) -> Totals:

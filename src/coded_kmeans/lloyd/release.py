@@ -24,7 +24,9 @@ class ReleaseRule(msgspec.Struct, frozen=True):
     minimum_size: int
     """A center of fewer rows is withheld."""
     unconditional_size: int
-    """A center of at least as many rows is released. Between the two sizes, it must have no dominant holder."""
+    """A center of at least as many rows is released. Between the two sizes, it must have no dominant holder, and must
+    not differ from its latest release in only one or two foreign rows (`history.py`).
+    """
     holder_count: int = 0
     """The number of holders whose cluster counts the totals must have. It is 0 if the two sizes are equal."""
 

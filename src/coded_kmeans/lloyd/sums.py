@@ -125,18 +125,19 @@ def sum_triple_products(rows: Sharing, bits: Sharing, cluster_count: int) -> Sha
     return (selectors[None] @ reshare(concatenate(totals)).reshape(len(totals), -1)).reshape(cluster_count, -1)
 
 
-def append_holder_weights(count_ranges: CountRanges, rows: Array) -> Array:
-    """Append to the shares rows[feature + weight, block * lane] one weight row per holder that has a range.
+def append_holder_powers(count_ranges: CountRanges, rows: Array, powers: Array) -> Array:
+    """Append to the shares rows[feature + weight, block * lane] a copy of each of `powers` per holder that has a range.
 
-    It is zero outside the holder's ranges, so its totals are the holder's cluster counts.
+    It is zero outside the holder's ranges, so its totals are the holder's. Those of the weights are its cluster counts.
     """
     present_ranges = list(filter(None, count_ranges))
-    weights = np.zeros((len(present_ranges), rows.shape[1]), rows.dtype)
-    for holder_weights, ranges in zip(weights, present_ranges, strict=True):
+    result = np.zeros((len(rows) + len(powers) * len(present_ranges), rows.shape[1]), rows.dtype)
+    result[: len(rows)] = rows
+    for index, ranges in enumerate(present_ranges):
         for start, end in ranges:
             columns = slice(start * LANE_COUNT, end * LANE_COUNT)
-            holder_weights[columns] = rows[-1, columns]
-    return np.concatenate([rows, weights])
+            result[len(rows) + index :: len(present_ranges), columns] = powers[:, columns]
+    return result
 
 
 def insert_absent_holders(count_ranges: CountRanges, totals: Array) -> Array:

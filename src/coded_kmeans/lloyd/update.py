@@ -10,6 +10,7 @@ import numpy as np
 from coded_kmeans.circuits.library import build_division_circuit
 from coded_kmeans.circuits.shallow_division import choose_digit_bits
 from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd.history import compute_foreign_sums, count_exposing_holders
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.release import ReleaseRule, count_dominant_holders
 from coded_kmeans.lloyd.slot_packing import encode_slot_indicators, evaluate_in_slices, pack_slots, select_slots
@@ -34,7 +35,8 @@ def check_row_count(counts: Sharing, row_count: int) -> None:
     open_and_compare(counts[:, None].sum(axis=0), row_count, functools.partial(ProtocolError, message))
 
 
-def _select_clusters(values: Sharing, start: int, end: int) -> Sharing:
+def select_clusters(values: Sharing, start: int, end: int) -> Sharing:
+    """Return the range of values[center, ...]. Both are as from `stack_copies`."""
     return concatenate([copy[start:end] for copy in unstack_copies(values)])
 
 
@@ -52,26 +54,31 @@ def update_centers(
     row_count: int,
     rule: ReleaseRule,
     cluster_range: tuple[int, int] | None = None,
+    history: Sharing | None = None,
 ) -> tuple[Sharing, Sharing]:
     """Return the next degree-D centers[center, feature] and flags[center, 1], of `cluster_range` or of all.
 
-    totals[center, feature + count + holder] must have the cluster counts of `rule.holder_count` holders. All arguments
-    and results are as from `stack_copies`.
+    `totals` must have the sums of `rule.holder_count` holders, and so must history[center, power, holder], which has
+    only the updated clusters. All arguments and results are as from `stack_copies`.
     """
     program, precision_bits, feature_count = totals.program, parameters.precision_bits, parameters.feature_count
     bit_count, counts = parameters.get_division_bits(row_count), totals[:, feature_count, None]
     check_row_count(counts[: parameters.cluster_count, 0], row_count)
     if cluster_range:
         totals, counts, centers, flags = (
-            _select_clusters(each, *cluster_range) for each in (totals, counts, centers, flags)
+            select_clusters(each, *cluster_range) for each in (totals, counts, centers, flags)
         )
     fallback = centers + flags * (1 << precision_bits)
     if rule.holder_count:
+        count_columns = slice(feature_count + 1, feature_count + 1 + rule.holder_count)
         dominant_counts = [
-            count_dominant_holders(each[:, feature_count, None], each[:, feature_count + 1 :], row_count)
+            count_dominant_holders(each[:, feature_count, None], each[:, count_columns], row_count)
             for each in unstack_copies(totals)
         ]
         fallback += concatenate(dominant_counts) * (2 << precision_bits)
+    if history is not None:
+        changes = compute_foreign_sums(totals, feature_count) - history
+        fallback += concatenate(list(map(count_exposing_holders, unstack_copies(changes)))) * (2 << precision_bits)
     program.stage = "open to binary"
     counts = rearrange(lambda shares: np.broadcast_to(shares, centers.shape), counts)
     operands = [totals[:, :feature_count] * 2 + counts, counts * 2, fallback]

@@ -11,16 +11,24 @@ from coded_kmeans.planning.masks import plan_job_masks
 from coded_kmeans.planning.sizing import choose_batch_sizes, choose_task_memory_bytes
 
 HOLDER_BYTES_PER_BLOCK = 96
-"""In the pass before the final update, each holder of a batch adds a weight row that is as wide as the batch."""
+"""In the pass before the final update, each power sum of each holder of a batch adds a row as wide as the batch."""
 HOLDER_BYTES_PER_CLUSTER_AND_WORKER = 64
 """It also adds a column to the totals of each slice, and to their pads."""
+POWER_BYTES_PER_BLOCK = 256
+"""The reshares of the powers of the rows' fingerprints."""
+MAXIMUM_POWER_BLOCK_COUNT = 2**20
+"""Keeps their messages below half of a frame."""
 
 
 def _split_batch(layout: ShareLayout, segments: Sequence[tuple[str, int]], memory_bytes: float) -> list[int]:
-    """Halve a batch of (holder, block count) until its counts by holder fit `memory_bytes`. Return segment counts."""
-    holder_bytes = HOLDER_BYTES_PER_BLOCK * sum(block_count for _, block_count in segments)
+    """Halve a batch of (holder, block count) until its sums by holder fit `memory_bytes`. Return segment counts."""
+    block_count = sum(count for _, count in segments)
+    holder_bytes = HOLDER_BYTES_PER_BLOCK * block_count
     holder_bytes += HOLDER_BYTES_PER_CLUSTER_AND_WORKER * layout.parameters.cluster_count * layout.group.size
-    if not (middle := len(segments) // 2) or len({holder for holder, _ in segments}) * holder_bytes <= memory_bytes:
+    holder_bytes *= layout.parameters.power_sum_count * len({holder for holder, _ in segments})
+    power_block_count = block_count if layout.parameters.has_release_history else 0
+    fits_memory = holder_bytes + POWER_BYTES_PER_BLOCK * power_block_count <= memory_bytes
+    if not (middle := len(segments) // 2) or (fits_memory and power_block_count <= MAXIMUM_POWER_BLOCK_COUNT):
         return [len(segments)]
     return _split_batch(layout, segments[:middle], memory_bytes) + _split_batch(layout, segments[middle:], memory_bytes)
 

@@ -12,6 +12,7 @@ from coded_kmeans.api.objects import ObjectKind
 from coded_kmeans.api.tasks import (
     AssignTask,
     CopyTask,
+    HistoryUpdate,
     JoinTask,
     OrderTask,
     PackTask,
@@ -51,12 +52,14 @@ from coded_kmeans.coding.rotation_code import get_rotation_code
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.assignment import assign_rows
+from coded_kmeans.lloyd.history import add_holders, record_release
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
 from coded_kmeans.lloyd.noise import build_threshold_circuit
+from coded_kmeans.lloyd.parameters import POWER_SUM_COUNT
 from coded_kmeans.lloyd.release import build_release
 from coded_kmeans.lloyd.statistics import compute_statistics
 from coded_kmeans.lloyd.sums import insert_absent_holders
-from coded_kmeans.lloyd.update import replace_clusters, update_centers
+from coded_kmeans.lloyd.update import replace_clusters, select_clusters, update_centers
 from coded_kmeans.lloyd.validation import DEGREE_CHECK_STAGE, validate_rows
 from coded_kmeans.mpc.masks.storage import prepare_masks
 from coded_kmeans.mpc.primitives.combinations import exchange_with_combinations
@@ -71,11 +74,14 @@ from coded_kmeans.mpc.primitives.recomputation import (
     PRODUCT_CHECK_STAGE,
     RecomputingProgram,
     compute_checked,
+    merge_copies,
     merge_stacked_copies,
     stack_copies,
+    unstack_copies,
 )
 from coded_kmeans.mpc.primitives.repair import repair_shares, restrict_shares
 from coded_kmeans.mpc.primitives.reshare import transfer
+from coded_kmeans.mpc.primitives.sources import encode_constant
 from coded_kmeans.mpc.runtime.deferred_input import defer_read
 from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, pad_rows, rearrange
 from coded_kmeans.mpc.runtime.session import ProtocolError
@@ -113,6 +119,7 @@ def _add_assignment(program: Program, task: AssignTask) -> Outputs:
     )
     outputs: Outputs = {} if labels is None else {"labels": labels}
     if totals is not None:
+        ranges *= task.parameters.power_sum_count
         outputs["totals"] = rearrange(functools.partial(insert_absent_holders, ranges), totals) if ranges else totals
     if outcomes is not None:
         outputs["outcomes"] = outcomes
@@ -143,14 +150,43 @@ def _add_join(program: Program, task: JoinTask) -> Outputs:
     return outputs
 
 
+def _read_history(program: Program, layout: ShareLayout, update: HistoryUpdate) -> Sharing:
+    """Return history[center, power, holder] for the holders of the update's output."""
+    shape = layout.parameters.cluster_count, POWER_SUM_COUNT
+    if update.previous is None:
+        return encode_constant(program, PRIME_FIELD, 0, *shape, update.holder_count)
+    previous = _read_sum(program, layout, "history", [update.previous], len(update.previous_indexes))
+    return add_holders(previous.reshape(*shape, -1), update.previous_indexes, update.holder_count)
+
+
+def _update_with_history(
+    task: UpdateTask, totals: Sharing, centers: Sharing, flags: Sharing
+) -> tuple[Sharing, Sharing, Sharing | None]:
+    """Return the results of `update_centers`, and the whole history in its stored format."""
+    update_range = functools.partial(
+        update_centers, totals, centers, flags, task.parameters, task.row_count, task.release_rule, task.cluster_range
+    )
+    if not task.history:
+        return *update_range(), None
+    program, indexes = totals.program, task.history.job_indexes
+    history = _read_history(program, ShareLayout(program.group, task.parameters), task.history)
+    if not indexes:
+        return *update_range(), history.reshape(len(history), -1)
+    start, end = task.cluster_range or (0, len(history))
+    latest = stack_copies(history[start:end])
+    new_centers, new_flags = update_range(None if task.history.previous is None else latest[..., list(indexes)])
+    operands = map(unstack_copies, (latest, select_clusters(totals, start, end), new_flags))
+    updated = merge_copies(list(map(functools.partial(record_release, task.parameters, indexes), *operands)))
+    history = concatenate([part for part in (history[:start], updated, history[end:]) if len(part)])
+    return new_centers, new_flags, history.reshape(len(history), -1)
+
+
 def _add_update(program: Program, task: UpdateTask) -> Outputs:
     layout = ShareLayout(program.group, task.parameters)
     totals = _read_sum(program, layout, "totals", task.totals, task.release_rule.holder_count)
     centers = _read_sum(program, layout, "centers", [task.centers])
     totals, centers, flags = map(stack_copies, (totals, centers, read_flags(program, task, task.flags_all_centers)))
-    new_centers, new_flags = update_centers(
-        totals, centers, flags, task.parameters, task.row_count, task.release_rule, task.cluster_range
-    )
+    new_centers, new_flags, history = _update_with_history(task, totals, centers, flags)
     if task.cluster_range:
         new_centers = replace_clusters(centers, new_centers, *task.cluster_range)
         new_flags = replace_clusters(flags, new_flags, *task.cluster_range)
@@ -158,6 +194,8 @@ def _add_update(program: Program, task: UpdateTask) -> Outputs:
     if task.stores_counts:
         outputs["counts"] = totals[:, task.parameters.feature_count, None]
     outputs = {kind: merge_stacked_copies(values) for kind, values in outputs.items()}
+    if history is not None:
+        outputs["history"] = history
     program.stage = PRODUCT_CHECK_STAGE
     verify_differences(program)
     program.stage = CHECK_STAGE

@@ -20,7 +20,7 @@ from coded_kmeans.mpc.runtime.session import Session, Step
 
 
 def get_part_format(layout: ShareLayout, part: ResultPart) -> ObjectFormat:
-    return layout.get_format(part.kind, sum(map(layout.count_blocks, part.row_counts)))
+    return layout.get_format(part.kind, sum(map(layout.count_blocks, part.row_counts)), part.holder_count)
 
 
 def _repack_lanes(group: GroupParameters, slots: Array) -> Array:

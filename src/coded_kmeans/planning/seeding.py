@@ -71,8 +71,8 @@ SCORES_PER_CENTER_VALUE = 40
 SCORES_PER_PAIR, PAIR_VALUES_PER_SCORE = 256, 64
 """The comparison of two uploads' samples has a fixed part, and one in proportion to the values of each."""
 SORTED_VALUES_PER_SCORE = 8
-COPIED_KINDS: tuple[ShareKind, ...] = ("centers", "release", "counts", "fallback")
-"""The objects of a warm start's source, in the order of the fields of CopyTask."""
+COPIED_KINDS: tuple[ShareKind, ...] = ("centers", "release", "counts", "fallback", "history")
+"""The objects of a warm start's source, in the order of `WarmStart.object_names`."""
 
 
 def _count_batch_scores(layout: ShareLayout, batch_block_limit: int) -> int:
@@ -350,9 +350,10 @@ def _add_copy(program: Program, task: CopyTask) -> dict[ObjectKind, Sharing]:
     """
     source = replace(task.parameters, cluster_count=task.parameters.cluster_count - task.added_cluster_count)
     layout, program.stage = ShareLayout(program.group, source), "copy"
-    names = zip(COPIED_KINDS, (task.centers, task.release, task.counts, task.fallback), strict=True)
+    names = zip(COPIED_KINDS, (task.centers, task.release, task.counts, task.fallback, task.history), strict=True)
+    get_format = functools.partial(layout.get_format, holder_count=task.history_holder_count)
     copies: dict[ObjectKind, Sharing] = {
-        kind: reshare(program.read_objects([name], *layout.get_format(kind))) for kind, name in names if name
+        kind: reshare(program.read_objects([name], *get_format(kind))) for kind, name in names if name
     }
     if task.fallback is None:
         copies["centers"] = clamp_coordinates(copies["centers"], task.parameters)

@@ -9,6 +9,7 @@ from typing import TypeGuard
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.tasks import (
     AssignTask,
+    HistoryUpdate,
     SlicedTask,
     StatisticsTask,
     Task,
@@ -220,12 +221,16 @@ def choose_copy_block_limit(layout: ShareLayout, group_count: int) -> int:
 
 
 @functools.lru_cache(64)
-def choose_updated_cluster_count(layout: ShareLayout, row_count: int, rule: ReleaseRule, budget_bytes: int) -> int:
+def choose_updated_cluster_count(
+    layout: ShareLayout, row_count: int, rule: ReleaseRule, budget_bytes: int, history_holder_count: int = 0
+) -> int:
     """Return how many centers one task of an update recomputes, within the memory of one batch."""
+    indexes = tuple(range(history_holder_count))
+    history = HistoryUpdate(len(indexes), indexes[: rule.holder_count], "", indexes) if indexes else None
     parameters, memory_bytes = layout.parameters, choose_task_memory_bytes(budget_bytes)
     count = parameters.cluster_count
     while count > 1 and count * (parameters.feature_count + rule.holder_count) > MINIMUM_UPDATE_VALUE_COUNT:
-        task = UpdateTask(parameters, row_count, ("",), "", None, rule, cluster_range=(0, count))
+        task = UpdateTask(parameters, row_count, ("",), "", None, rule, cluster_range=(0, count), history=history)
         if predict_task_cost(layout.group, task).memory_bytes <= memory_bytes:
             break
         count = -(-count // 2)

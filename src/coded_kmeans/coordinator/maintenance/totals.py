@@ -33,7 +33,9 @@ class ObsoleteTotals:
             while has_update(jobs[job_id], totals.pass_count):
                 results = await context.catalog.read_results(format_pass_prefix(job_id, totals.pass_count))
                 totals.names.update(format_object_name(job_id, "totals", each.attempt_id) for each in results)
-                totals.names.update(*(list_update_outputs(each) for each in results if each.key.is_partial_update))
+                for update in (each for each in results if each.key.is_partial_update):
+                    history = format_object_name(job_id, "history", update.attempt_id)
+                    totals.names.update(list_update_outputs(update), [history])
                 parts = (each for each in results if each.key.kind == "part")
                 totals.names.update(format_object_name(job_id, "labels", each.attempt_id) for each in parts)
                 totals.pass_count += 1

@@ -28,6 +28,7 @@ class RetainedResult(NamedTuple):
     copies: tuple[ResultCopy, ...]
     """Sharings of the same values, in the order of preference."""
     row_counts: tuple[int, ...] = ()
+    holder_count: int = 0
 
 
 class PlannedTransfer(NamedTuple):
@@ -51,7 +52,8 @@ def _iterate_commit_results(progress: JobProgress, commit: Commit, group_count: 
         if commit.release_kind != "centers":
             copies["centers"] = tuple(map(ResultCopy, commit.centers, range(len(commit.centers))))
         for kind, each in copies.items():
-            yield RetainedResult(ResultKey(iteration, kind, HOME_GROUP_INDEX), HOME_GROUP_INDEX, each)
+            key, holder_count = ResultKey(iteration, kind, HOME_GROUP_INDEX), len(progress.start.history_holders)
+            yield RetainedResult(key, HOME_GROUP_INDEX, each, holder_count=holder_count)
     for batch in progress.batches if progress.job.parameters.label_bits else ():
         yield RetainedResult(
             ResultKey(iteration, "labels", batch.index),
@@ -82,12 +84,12 @@ def plan_transfers(
     group, transfers = layouts[0].group, []
     open_transfers: dict[tuple[int, int, bool], tuple[PlannedTransfer, int, int]] = {}
     """By groups and field: the latest task, the bitmap of its senders, and its bytes."""
-    for key, receiver_index, copies, row_counts in results:
+    for key, receiver_index, copies, row_counts, holder_count in results:
         if not (
             copy := next((each for each in copies if senders[each.name].bit_count() >= group.decoding_count), None)
         ):
             continue
-        part = ResultPart(key.kind, copy.name, key.format_prefix(job_id, shape_number), row_counts)
+        part = ResultPart(key.kind, copy.name, key.format_prefix(job_id, shape_number), row_counts, holder_count)
         route, part_bytes = (copy.group_index, receiver_index, key.kind == "labels"), predict_part_bytes(*layouts, part)
         transfer, common_senders, byte_count = open_transfers.get(route, (None, 0, 0))
         needed_count = min(common_senders.bit_count(), group.decoding_count + group.fault_threshold)

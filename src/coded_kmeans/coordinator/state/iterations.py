@@ -71,7 +71,10 @@ class JobIterations:
         results = [records.find_batch_result(iteration, batch) for batch in records.batches]
         label_groups = tuple(each.group_index for each in results if each)
         counts = self._get_update_output(HOME_GROUP_INDEX, "counts") if records.stores_counts(iteration - 1) else None
-        home_objects = {"counts": counts, "fallback": fallback, "statistics": statistics}
+        history = (
+            self._get_update_output(HOME_GROUP_INDEX, "history") if counts and self._start.history_holders else None
+        )
+        home_objects = {"counts": counts, "fallback": fallback, "statistics": statistics, "history": history}
         commit = Commit(iteration, centers, labels, releases, label_groups, records.release_size)
         return msgspec.structs.replace(commit, **home_objects)
 
@@ -236,7 +239,7 @@ class JobIterations:
             yield create_ready_task(group, select_part(1)._replace(select_part=select_part))
 
     def _plan_update(self, totals: tuple[str, ...], centers: str, fraction: float) -> PlacedTask:
-        """Return the whole update, or its next part. That reads the centers and flags of the previous part."""
+        """Return the whole update, or its next part. That reads the outputs of the previous part."""
         records, job, pass_index = self._records, self._job, self._job.committed_iteration
         rule, commits, cluster_count = (
             records.get_release_rule(pass_index),
@@ -244,16 +247,28 @@ class JobIterations:
             job.parameters.cluster_count,
         )
         release, flags_all = (commits[-1].find_flags(HOME_GROUP_INDEX), False) if commits else self._start.get_flags()
-        start = 0
+        start, partial_history = 0, None
         if keys := [key for key in records.results if key.pass_index == pass_index and key.is_partial_update]:
             start, flags_all = cluster_count - min(keys).number, False
             centers, release = list_update_outputs(records.results[min(keys)])
-        count = choose_updated_cluster_count(records.layout, job.row_count, rule, records.cluster.batch_budget_bytes)
+            partial_history = self._get_output(pass_index, "update", min(keys).number, "history")
+        history = self._start.plan_history_update(partial_history) if records.stores_counts(pass_index) else None
+        budget_bytes, history_holder_count = records.cluster.batch_budget_bytes, history.holder_count if history else 0
+        count = choose_updated_cluster_count(records.layout, job.row_count, rule, budget_bytes, history_holder_count)
         end = min(start + max(int(fraction * count), 1), cluster_count)
         stores_counts = records.stores_counts(pass_index) and end == cluster_count
         cluster_range = (start, end) if end - start < cluster_count else None
         task = UpdateTask(
-            job.parameters, job.row_count, totals, centers, release, rule, flags_all, stores_counts, cluster_range
+            job.parameters,
+            job.row_count,
+            totals,
+            centers,
+            release,
+            rule,
+            flags_all,
+            stores_counts,
+            cluster_range,
+            history,
         )
         return PlacedTask(TaskKey(job.job_id, pass_index, "update", cluster_count - end), HOME_GROUP_INDEX, task)
 

@@ -40,12 +40,13 @@ def describe_segment(records: JobRecords, segment: Segment) -> LiveObject:
     return LiveObject(segment.group_index, segment_format, records.job.surplus_count)
 
 
-def _iterate_committed_objects(records: JobRecords) -> _Objects:
+def _iterate_committed_objects(records: JobRecords, start: JobStart) -> _Objects:
     get_format = records.retained_layout.get_format
     for commit in records.retained_commits:
         yield from ((name, index, get_format("centers")) for index, name in enumerate(commit.centers))
         yield from ((name, index, get_format(commit.release_kind)) for index, name in enumerate(commit.releases))
-        yield from ((name, HOME_GROUP_INDEX, get_format(kind)) for kind, name in commit.get_home_objects().items())
+        for kind, name in commit.get_home_objects().items():
+            yield name, HOME_GROUP_INDEX, get_format(kind, holder_count=len(start.history_holders))
         for name, group_index, batch in zip(commit.labels, commit.label_groups, records.retained_batches, strict=False):
             yield name, group_index, get_format("labels", batch.block_count)
 
@@ -95,7 +96,7 @@ def _iterate_part_outputs(records: JobRecords, result: TaskResult) -> _Objects:
         yield format_name("outcomes"), result.group_index, get_format("outcomes")
 
 
-def _iterate_task_outputs(records: JobRecords) -> _Objects:
+def _iterate_task_outputs(records: JobRecords, start: JobStart) -> _Objects:
     job, get_format = records.job, records.layout.get_format
     for (_, pass_index, kind, number), result in records.results.items():
         format_name = functools.partial(format_object_name, job.job_id, suffix=result.attempt_id)
@@ -104,6 +105,9 @@ def _iterate_task_outputs(records: JobRecords) -> _Objects:
             group_index = number if kind == "scatter" else HOME_GROUP_INDEX
             yield centers, group_index, get_format("centers")
             yield release, group_index, get_format("release")
+            if kind == "update" and records.stores_counts(pass_index) and start.history_holders:
+                history_format = get_format("history", holder_count=len(start.history_holders))
+                yield format_name("history"), group_index, history_format
         if kind == "update" and not number and records.stores_counts(pass_index):
             yield format_name("counts"), number, get_format("counts")
         if (
@@ -126,9 +130,10 @@ def _iterate_task_outputs(records: JobRecords) -> _Objects:
 
 def list_live_objects(records: JobRecords, start: JobStart, validation_tasks: ValidationTasks) -> dict[str, LiveObject]:
     """Return the committed results and, if the job can continue, the inputs of its remaining tasks."""
-    parts = [_iterate_committed_objects(records)]
+    parts = [_iterate_committed_objects(records, start)]
     if records.job.state != "succeeded" and not records.has_replaced_shape:
-        parts += [start.iterate_objects(), _iterate_rows(records, validation_tasks), _iterate_task_outputs(records)]
+        parts += [start.iterate_objects(), _iterate_rows(records, validation_tasks)]
+        parts.append(_iterate_task_outputs(records, start))
     return {
         name: LiveObject(group_index, object_format, records.retained_layout.group.surplus_count)
         for name, group_index, object_format in itertools.chain(*parts)

@@ -93,7 +93,8 @@ class JobProgress(JobRecords):
             if self.commits
             else self.start.list_irreplaceable_inputs()
         )
-        return [*centers, *(segment.object_name for manifest in self.manifests for segment in manifest.segments)]
+        segments = (segment.object_name for manifest in self.manifests for segment in manifest.segments)
+        return [*centers, *filter(None, [self.start.get_history_copy()]), *segments]
 
     def list_unusable_results(self, lost_names: Set[str]) -> list[TaskResult]:
         """Return the results whose tasks must run again."""

@@ -32,8 +32,8 @@ def list_objects_without_quorum(context: Context, commit: Commit) -> list[str]:
     locations, quorum = context.registry.location_bitmaps, context.cluster.group.quorum
     return [
         name
-        for name in filter(None, (*commit.centers, *commit.releases, commit.counts, commit.statistics, *commit.labels))
-        if all((locations.get(name, 0) & bitmap).bit_count() < quorum for bitmap in members)
+        for name in commit.object_names
+        if name != commit.fallback and all((locations.get(name, 0) & each).bit_count() < quorum for each in members)
     ]
 
 

@@ -27,6 +27,7 @@ from coded_kmeans.api.records import Batch, JobRecord, Manifest
 from coded_kmeans.api.requests import StartProgress, TaskKind
 from coded_kmeans.api.tasks import (
     CopyTask,
+    HistoryUpdate,
     JobTask,
     PerturbTask,
     ReseedTask,
@@ -44,6 +45,7 @@ from coded_kmeans.lloyd.layout import ObjectFormat, ShareKind, ShareLayout
 from coded_kmeans.lloyd.release import (
     choose_large_cluster_size,
     choose_minimum_source_count,
+    choose_release_rule,
     keeps_source_flags,
     projects_flagged_centers,
 )
@@ -133,6 +135,36 @@ class JobStart:
             return {}
         names = zip(COPIED_KINDS, source.object_names, strict=True)
         return {kind: format_object_name(self.job.job_id, kind, source.copy_id) for kind, name in names if name}
+
+    @functools.cached_property
+    def _tested_holders(self) -> list[str]:
+        """Those whose power sums the totals of the final update have, sorted."""
+        parameters, holders = self.job.parameters, sorted({manifest.holder for manifest in self.manifests})
+        rule = choose_release_rule(parameters, len(holders), parameters.iteration_count)
+        return holders if rule.holder_count and parameters.has_release_history else []
+
+    @property
+    def _source_history_holders(self) -> tuple[str, ...]:
+        return self.job.warm_start.history_holders if self.job.warm_start else ()
+
+    @functools.cached_property
+    def history_holders(self) -> tuple[str, ...]:
+        """Those of the sealed job's release history, sorted. It keeps a holder that is absent from this job."""
+        return tuple(sorted({*self._tested_holders, *self._source_history_holders}))
+
+    def get_history_copy(self) -> str | None:
+        """Return the copy of the source's release history. Unlike the other copies, it serves the final update."""
+        return self._list_copies().get("history")
+
+    def plan_history_update(self, partial_history: str | None) -> HistoryUpdate | None:
+        """Return that of the final update, or of its part that follows the one with the output `partial_history`."""
+        if not (indexes := {holder: index for index, holder in enumerate(self.history_holders)}):
+            return None
+        previous_holders = self.history_holders if partial_history else self._source_history_holders
+        job_indexes, previous_indexes = (
+            tuple(indexes[holder] for holder in each) for each in (self._tested_holders, previous_holders)
+        )
+        return HistoryUpdate(len(indexes), job_indexes, partial_history or self.get_history_copy(), previous_indexes)
 
     def get_fallback(self) -> str | None:
         """Return the home group's object of the job's fallback centers, once it exists. Each commit names it too."""
@@ -368,9 +400,8 @@ class JobStart:
         """Yield the tasks whose inputs exist. Some may have a result already."""
         job, source = self.job, self.job.warm_start
         if source and job.is_copying_centers:
-            yield self._create_task(
-                "copy", 0, CopyTask(job.parameters, *source.object_names, source.added_cluster_count)
-            )
+            names, history = source.object_names[:4], (source.history, len(source.history_holders))
+            yield self._create_task("copy", 0, CopyTask(job.parameters, *names, source.added_cluster_count, *history))
         elif job.state != "running" or job.committed_iteration or job.initial_centers:
             return
         elif centers := self.get_centers(HOME_GROUP_INDEX):
@@ -386,7 +417,8 @@ class JobStart:
         for index in range(self.group_count):
             yield self.get_centers(index), index, self.layout.get_format("centers")
         yield from (
-            (name, HOME_GROUP_INDEX, self.layout.get_format(kind)) for kind, name in self._list_copies().items()
+            (name, HOME_GROUP_INDEX, self.layout.get_format(kind, holder_count=len(self._source_history_holders)))
+            for kind, name in self._list_copies().items()
         )
         yield self.get_fallback(), HOME_GROUP_INDEX, self.layout.get_format("fallback")
         for name in (self._get_output("reseed", 0, "release"), self._get_partial_fallback()):

@@ -57,6 +57,8 @@ async def plan_warm_start(context: Context, request: CreateJob) -> WarmStart | N
         fallback=commit.fallback,
         is_fallback_from_file=source.start.is_fallback_from_file(),
         added_cluster_count=request.parameters.cluster_count - source.job.parameters.cluster_count,
+        history=commit.history,
+        history_holders=source.start.history_holders,
     )
 
 
