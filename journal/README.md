@@ -53,6 +53,7 @@ Each file records one design decision: the problem, the options with their figur
 - [grid-rounding.md](grid-rounding.md): Cell means on a grid: a failed attempt
 - [fallback-centers.md](fallback-centers.md): Warm starts that never use a withheld center
 - [release-rule.md](release-rule.md): Which centers holders may download
+- [release-history.md](release-history.md): How a chain finds the centers that one or two rows have moved
 - [release-margin.md](release-margin.md): The size from which a center needs no further test
 - [withheld-centers-in-clients.md](withheld-centers-in-clients.md): Verifying a result whose centers are partly withheld
 - [withheld-initial-centers.md](withheld-initial-centers.md): Initial centers that must not be a record

@@ -286,7 +286,8 @@ def list_withheld_clusters(quantized_centers: NDArray[np.int64]) -> list[int]:
 
 def describe_withheld_clusters(withheld_clusters: list[int], is_final: bool) -> str:
     cause = (
-        "each has fewer than minimum_release_size rows, or one holder owns all but one or two of them"
+        "each has too few rows for minimum_release_size, or one holder owns all but one or two of its rows, or of "
+        "those that have changed since its latest release in a chain of warm starts"
         if is_final
         else "before the final iteration, a center needs minimum_release_size rows, and with several holders "
         "64 * 2**precision_bits rows"
