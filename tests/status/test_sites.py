@@ -11,7 +11,7 @@ from coded_kmeans.api.control import Heartbeat
 from coded_kmeans.api.link_reports import list_worker_sites
 from coded_kmeans.api.sites import Site, SiteHost
 from coded_kmeans.coordinator.state.catalog import Placement
-from coded_kmeans.coordinator.status.links import inspect_links
+from coded_kmeans.coordinator.status.links import describe_failing_links, inspect_links
 from coded_kmeans.coordinator.status.sites import describe_sites
 from coded_kmeans.mpc.runtime.messages import build_bitmap, encode_bitmap
 from coded_kmeans.net.mesh import SAMPLE_SECONDS, LinkSample
@@ -129,3 +129,10 @@ def test_operators_or_hosts_are_the_sites_of_an_earlier_cluster():
     cluster = replace(CLUSTER, sites=())
     assert list_worker_sites(cluster)[2:4] == ("host-0", "host-1")
     assert list_worker_sites(replace(cluster, worker_operators=("North", "north") * 15)) == ("north",) * 30
+
+
+def test_reason_of_a_stall_names_a_link_that_only_one_end_has_found_silent():
+    heartbeats = {index: Heartbeat(b"", 0, encode_bitmap(build_bitmap(WORKERS)), {}, 0.0) for index in WORKERS}
+    assert describe_failing_links(create_context(CLUSTER, heartbeats), 0) is None
+    heartbeats[7] = replace(heartbeats[7], silent_peers=encode_bitmap(build_bitmap([2])))
+    assert describe_failing_links(create_context(CLUSTER, heartbeats), 0).endswith("fail, such as 2 -> 7")

@@ -265,5 +265,6 @@ class AttemptState:
             return Failure("stalled", f"group {group_index} made no progress")
         # A sender may itself wait for another worker, for its disk or for its engine.
         names = format_links([(workers[sender], workers[receiver]) for sender, receiver in links])
-        reason = f"group {group_index} cannot agree: messages are missing on {len(links)} links, such as {names}"
+        cause = f"{len(links)} links between workers fail or have a blocked sender"
+        reason = f"group {group_index} cannot agree: {cause}, such as {names}"
         return Failure("stalled", reason, names_links=True)

@@ -37,7 +37,7 @@ def _cover_links(is_failing: NDArray[np.bool_]) -> list[int]:
     return sorted(indexes)
 
 
-def inspect_group_links(context: Context, group_index: int) -> GroupLinks:
+def inspect_group_links(context: Context, group_index: int, needs_both_ends: bool = True) -> GroupLinks:
     """A link fails if either end lacks its connection in lane 0, or if it is silent and the other end agrees.
 
     A lane that is still connecting is not silent. A lost probe, or an engine that has not started, affects one end.
@@ -47,7 +47,7 @@ def inspect_group_links(context: Context, group_index: int) -> GroupLinks:
     is_connected = _unpack_bitmaps((each.connected_peers for each in heartbeats), workers)
     is_silent = _unpack_bitmaps((each.silent_peers for each in heartbeats), workers)
     is_missing = _unpack_bitmaps((each.missing_lane_peers for each in heartbeats), workers)
-    is_failing = ~is_connected | (is_silent & (is_silent | is_missing).T)
+    is_failing = ~is_connected | (is_silent & (is_silent | is_missing).T if needs_both_ends else is_silent)
     is_failing = (is_failing | is_failing.T) & ~np.eye(len(workers), dtype=np.bool_)
     unlinked_workers = [workers[index] for index in _cover_links(is_failing)]
     writable_workers = {index for index, each in zip(workers, heartbeats, strict=True) if not each.write_error}
@@ -56,8 +56,14 @@ def inspect_group_links(context: Context, group_index: int) -> GroupLinks:
 
 
 def describe_failing_links(context: Context, group_index: int) -> str | None:
-    """Return the reason of a stall, unless the heartbeats show no failing link."""
-    links = inspect_group_links(context, group_index).failing_links.tolist()
+    """Return the reason of a stall, unless the heartbeats show no failing link.
+
+    An end without queued data notices the silence only after an attempt's timeout, so one end can be sufficient.
+    """
+    links = (
+        inspect_group_links(context, group_index).failing_links.tolist()
+        or inspect_group_links(context, group_index, needs_both_ends=False).failing_links.tolist()
+    )
     if not (links := [(first, second) for first, second in links if first < second]):
         return None
     return f"group {group_index} cannot agree: {len(links)} links between workers fail, such as {format_links(links)}"
