@@ -35,4 +35,5 @@ A killed owner's connections close, so its takeover waits only for its record. E
 
 ## Result
 
-In the same set-up the records expired 12 times, no lease moved, and the first batch was stored after 146 s. While a record is missing, the status lacks that coordinator's reasons for a pause.
+In two runs of the same set-up the records expired 12 times each, no lease moved, and the first batch was stored after 146 and 155 s. The first run had the limit of 20 s.
+A lease still moves at once if its owner's record says that it hears fewer than Q workers; neither run reached that state. While a record is missing, the status lacks that coordinator's reasons for a pause.
