@@ -233,3 +233,13 @@ def test_erased_data_directory_accepts_no_late_write(tmp_path):
         with pytest.raises(OSError, match="erased"):
             objects.write("job/centers", b"share")
         assert objects.list_names() == []
+
+
+def test_retired_coordinator_gets_no_certificate(tmp_path):
+    bundle = create_directory(tmp_path / "cluster") / "hosts" / f"{NETWORK}.1"
+    (tmp_path / "requests").write_bytes(create_requests(bundle, is_new_key=False))
+    apply_inventory(
+        tmp_path / "cluster", [HOSTS[0], HOSTS[1] | {"coordinator": False}, *HOSTS[2:]], retired_coordinators=(1,)
+    )
+    with pytest.raises(InvalidInputError, match="is for"):
+        sign_requests(bundle, tmp_path / "requests", tmp_path / "cluster", 1)

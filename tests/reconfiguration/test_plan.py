@@ -176,8 +176,11 @@ def test_spare_on_the_host_of_the_replaced_worker_is_not_used(tmp_path):
     link = mock.Mock(heartbeat=mock.Mock(free_bytes=1, write_error=None))
     registry = mock.Mock(get_responsive_workers=list, links=dict.fromkeys(range(8), link))
     context = mock.Mock(cluster=cluster, registry=registry, view=mock.Mock(jobs={}))
+    context.suspects.excluded_workers = set()
     worker_index = cluster.worker_operators.index(cluster.worker_operators[6])
     assert _list_usable_spares(context, Placement.create_initial(cluster), worker_index) == [7]
+    context.suspects.excluded_workers = {7}  # As a member of earlier groups.
+    assert _list_usable_spares(context, Placement.create_initial(cluster), worker_index) == []
 
 
 @pytest.mark.parametrize(("operator", "is_usable"), [("operator-0", False), ("other", True)])

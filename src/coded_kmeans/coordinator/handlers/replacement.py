@@ -78,12 +78,14 @@ def _list_usable_spares(context: Context, placement: Placement, worker_index: in
     Of those, the first is from the site with the fewest members in the group of `worker_index`.
     A spare that holds shares had a position under a placement that was lost with the metadata.
     One on the host of `worker_index` is omitted, because that host is lost or no longer trusted.
+    So is one that was excluded as a member of earlier groups.
     """
     registry, jobs = context.registry, context.view.jobs.values()
     spares = [
         index
         for index in registry.get_responsive_workers(list_other_host_spares(placement, context.cluster, worker_index))
-        if all(registry.links[index].objects.isdisjoint(progress.live_objects) for progress in jobs)
+        if index not in context.suspects.excluded_workers
+        and all(registry.links[index].objects.isdisjoint(progress.live_objects) for progress in jobs)
     ]
     heartbeats = {index: registry.links[index].heartbeat for index in spares}
     free_bytes = {index: -1 if each.write_error else each.free_bytes for index, each in heartbeats.items()}
@@ -175,7 +177,8 @@ async def _write_replacement(
         if not (spares := _list_usable_spares(context, placement, worker_index)):
             _check_spares_are_reachable(context, placement)
             raise RefusedError(
-                f"no spare worker is responsive, free of the shares of current jobs and on another host; {SPARE_REMEDY}"
+                f"no spare worker is responsive, not excluded, free of the shares of current jobs and on another host; "
+                f"{SPARE_REMEDY}"
             )
         changed = assign_spare(placement, context.cluster, worker_index, spares)
         conditions = {PLACEMENT_KEY: revision, **await check_redundancy(context, placement, worker_index)}
