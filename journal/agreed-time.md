@@ -35,13 +35,6 @@ most 1 s. That second is the most by which one clock can advance a decision.
 - If silent workers and wrong clocks together are half of all, a stamp can be late and a seal waits. Neither loses data.
 - A majority of wrong clocks is believed. On one machine all processes share a clock, so nothing is gained there.
 
-## A coordinator on a member's host
-
-The second consequence was too optimistic: a late stamp also refuses uploads and new jobs. In a group of 4, one host with the coordinator and a worker was 8 hours fast,
-and another worker was down. Two of the four known clocks were then fast. The same readings arise if that host is right and two others are slow, so only the hosts can decide:
-one wrong host is far more likely than two that agree. Such a coordinator now takes its upper bound from the members alone. If half of them are slow and a further one
-is unknown, it accepts late uploads until that one returns. Seals and deletions are unchanged.
-
 ## Evidence
 
 The case above now keeps the result and accepts both uploads (`tests/scheduling/test_faulty_processes.py`). A

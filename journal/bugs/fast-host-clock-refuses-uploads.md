@@ -1,10 +1,10 @@
-# One host's fast clock and one absent worker refused every upload, hours before the cutoff
+# One host's fast clock and one absent worker refuse every upload, hours before the cutoff
 
-State: fixed. Harm: false refusal.
+State: open. Harm: false refusal.
 
 - **Found by:** an independent, model-run test of the core.
 - **Symptom:** In a group of 4, `upload` and `job create` failed 7 hours before the cutoff, and `cluster status` named the correct clocks as wrong.
-- **Cause:** The host ran the coordinator and a worker, so its clock counted twice. With one clock unknown, it became the upper bound of the time.
-- **Fix:** A coordinator on a member's host [takes that bound from the members alone](../agreed-time.md#a-coordinator-on-a-members-host).
-- **Cost:** If half of the members' clocks are slow and a further one is unknown, such a coordinator accepts late uploads. A host with half of all members still decides alone.
-- **Test:** `tests/scheduling/test_clock.py::test_wrong_clock_of_the_host_of_a_coordinator_and_a_worker_counts_once[28800]` failed before the fix.
+- **Cause:** The host ran the coordinator and a worker, so two of the four known clocks were fast, and gave the upper bound of the time. The same readings arise if that host is right and two others are slow.
+- **Fix:** None. A coordinator on a member's host that took the bound from the members alone passed the finder's script, but accepted uploads after the cutoff in that second case. That is worse than a refusal, so it was undone.
+- **Cost:** None.
+- **Test:** `tests/known_issues/test_clocks.py` is expected to fail.

@@ -14,14 +14,13 @@ from coded_kmeans.errors import UnavailableError
 NOW = 1_800_000_000.0
 
 
-def create_clock(local_skew, worker_skews, silent_workers=(), **options):
+def create_clock(local_skew, worker_skews, silent_workers=()):
     """A skew of None belongs to a worker that has never connected."""
     offsets = {index: NOW + skew for index, skew in enumerate(worker_skews) if skew is not None}
     registry = mock.Mock(clock_offsets=offsets, links=offsets, heartbeat_delays={}, delay_margins={})
     registry.get_responsive_workers = lambda workers: [each for each in workers if each not in silent_workers]
     with mock.patch.object(asyncio, "get_running_loop", lambda: mock.Mock(time=lambda: 0.0)):
-        members = range(len(worker_skews))
-        return ClusterClock(registry, lambda: members, "coordinator 0", lambda: NOW + local_skew, **options)
+        return ClusterClock(registry, lambda: range(len(worker_skews)), "coordinator 0", lambda: NOW + local_skew)
 
 
 @given(st.data(), st.integers(3, 12))
@@ -36,22 +35,6 @@ def test_minority_of_wrong_clocks_causes_no_early_decision_and_no_early_stamp(da
         assert clock.get_time() >= NOW
     if not unknown and not silent:
         assert clock.has_time_passed(NOW) and clock.get_time() <= NOW + DELAY_SECONDS
-
-
-@given(st.data(), st.integers(3, 12))
-def test_minority_of_wrong_hosts_causes_no_early_stamp_if_the_coordinator_shares_a_clock(data, worker_count):
-    indexes = st.integers(0, worker_count - 1)
-    wrong = data.draw(st.dictionaries(indexes, st.floats(-1e9, 1e9), max_size=(worker_count - 1) // 2))
-    unknown = data.draw(st.sets(indexes, max_size=worker_count // 2))
-    skews = [None if index in unknown else wrong.get(index, 0) for index in range(worker_count)]
-    assert create_clock(wrong.get(0, 0), skews, local_workers={0}).get_time() >= NOW
-
-
-@pytest.mark.parametrize("skew", [-28_800, 28_800])
-def test_wrong_clock_of_the_host_of_a_coordinator_and_a_worker_counts_once(skew):
-    clock = create_clock(skew, [skew, 0, 0, None], local_workers={0})
-    assert clock.get_time() == NOW
-    assert clock.measure_skews() == {"coordinator 0": skew, "worker 0": skew}
 
 
 def test_silent_workers_decide_nothing_but_keep_the_time_known():

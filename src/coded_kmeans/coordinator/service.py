@@ -32,7 +32,6 @@ from coded_kmeans.coordinator.waiting import ChangeSignal, repeat_forever
 from coded_kmeans.errors import NotFoundError, UnavailableError
 from coded_kmeans.metadata.interface import MetadataStore
 from coded_kmeans.metadata.monitor import MonitoredStore
-from coded_kmeans.net.addresses import parse_address
 from coded_kmeans.net.interface import Connection, Network
 from coded_kmeans.net.rpc import serve_requests
 from coded_kmeans.service.current_configuration import CurrentConfiguration
@@ -59,11 +58,7 @@ class Coordinator:
         catalog, registry = Catalog(monitored_store), WorkerRegistry(len(cluster.worker_addresses))
         view = MetadataView(cluster, catalog, network.peer_certificates, monitored_store.count_interruptions)
         view.on_later_configuration = lambda signed: configuration.adopt_if_later(signed, "the metadata store")
-        host, worker_addresses = parse_address(cluster.coordinator_addresses[index])[0], cluster.worker_addresses
-        local_workers = {each for each in cluster.worker_indexes if parse_address(worker_addresses[each])[0] == host}
-        clock = ClusterClock(
-            registry, lambda: sum(view.placement.groups, ()), f"coordinator {index}", get_time, local_workers
-        )
+        clock = ClusterClock(registry, lambda: sum(view.placement.groups, ()), f"coordinator {index}", get_time)
         self._context = Context(cluster, index, catalog, view, registry, clock, SuspectTable(catalog))
         self._network, self._retention_seconds = network, retention_seconds
         network.peer_certificates.revocations_loaded.clear()

@@ -3,15 +3,12 @@
 A majority of all these clocks includes a correct one. So the latest time that a majority has reached is a lower bound
 of the true time, and the earliest time that a majority has not exceeded is an upper bound. The bounds are equal, and
 are the median, when every clock is known. A seal or a deletion needs the lower bound. Stamps and the refusal of late
-uploads use the upper bound, so that a slow clock cannot shorten a retention period.
-
-A coordinator on a member's host has that member's clock, which must not count twice. Any half of the members then
-gives the upper bound, unless that is below the lower one. See journal/agreed-time.md.
+uploads use the upper bound, so that a slow clock cannot shorten a retention period. See journal/agreed-time.md.
 """
 
 import asyncio
 import logging
-from collections.abc import Callable, Sequence, Set
+from collections.abc import Callable, Sequence
 
 from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
 from coded_kmeans.errors import UnavailableError
@@ -30,10 +27,7 @@ class ClusterClock:
         list_members: Callable[[], Sequence[int]],
         name: str,
         get_local_time: Callable[[], float],
-        local_workers: Set[int] = frozenset(),
     ) -> None:
-        """`local_workers` run on this coordinator's host."""
-        self._local_workers = local_workers
         self._registry, self._list_members, self.name = registry, list_members, name
         self.get_local_time = get_local_time
         """This coordinator's own clock, which decides nothing."""
@@ -51,9 +45,8 @@ class ClusterClock:
 
     def _find_bound(self, workers: Sequence[int], is_upper: bool) -> float | None:
         """Return None if the known clocks of `workers` and the local one are not a majority."""
-        local_time, members = self.get_local_time(), self._list_members()
-        majority = (len(members) + 1) // 2 + 1
-        worker_times = sorted(
+        local_time, majority = self.get_local_time(), (len(self._list_members()) + 1) // 2 + 1
+        worker_times = (
             self._add_delay(index, time, local_time) if is_upper else time
             for index, time in self._read_worker_clocks(workers).items()
         )
@@ -61,8 +54,6 @@ class ClusterClock:
         if len(times) < majority:
             return None
         bound = times[majority - 1]
-        if is_upper and not self._local_workers.isdisjoint(members):
-            bound = min(bound, max(worker_times[majority - 2], times[-majority]))
         return local_time if 0 <= local_time - bound <= DELAY_SECONDS else bound
 
     def get_time(self) -> float:
