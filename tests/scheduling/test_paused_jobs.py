@@ -36,7 +36,9 @@ class DrivenGroup:
         self.context.cluster.batch_budget_bytes = self.context.cluster.worker_memory_budget_bytes = 2**30
         self.context.describe_suspects.return_value = ""
         self.context.registry.location_bitmaps = dict.fromkeys(jobs, ALL_WORKERS)
-        link = mock.Mock(heartbeat=mock.Mock(connected_peers=encode_bitmap(ALL_WORKERS), missing_lane_peers=b""))
+        link = mock.Mock(
+            heartbeat=mock.Mock(connected_peers=encode_bitmap(ALL_WORKERS), missing_lane_peers=b"", silent_peers=b"")
+        )
         self.context.registry.links = dict.fromkeys(range(GROUP.size), link)
         self.context.count_lanes.return_value, self.context.view.coordinators = 0, {}
         self.context.get_budgeted_cluster.return_value = self.context.cluster

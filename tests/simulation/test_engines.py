@@ -33,6 +33,7 @@ from tests.simulation.scenario import (
     draw_scenario,
 )
 from tests.simulation.test_disk_faults import run_script
+from tests.simulation.workload import wait_until
 
 ENGINE_COUNTS = (2,), (3, 2, 3, 3), (2, 2, 2, 2, 2, 0), (1, 3, 3, 3, 3, 3, 3)
 MASK_SEED = FIRST_MASK_SEED + 1
@@ -175,10 +176,14 @@ def test_link_that_fails_only_outside_lane_0_is_reported_and_avoidable(monkeypat
     async def run_job(job):
         await job.upload_rows()
         await job.finish_job()
-        links = BrokenLinks(job.cluster.coordinators[0].service._context.registry)
+        links = BrokenLinks(registry := job.cluster.coordinators[0].service._context.registry)
         assert links.has_broken_link([0, 1]) and not links.has_broken_link(range(1, WORKER_COUNT))
         assert list((await job.admin.get_cluster_status()).quorum_margins) == [1]
         await asyncio.sleep(MISSING_PEER_SECONDS + 2)
+        assert not any(any(link.heartbeat.missing_lane_peers) for link in registry.links.values())
+        assert links.has_broken_link([0, 1]) and not links.has_broken_link(range(1, WORKER_COUNT))
+        monkeypatch.setattr(SimulatedNetwork, "connect", connect)
+        await asyncio.sleep(10)
         assert not links.has_broken_link(range(WORKER_COUNT))
 
     connect = SimulatedNetwork.connect
@@ -215,3 +220,23 @@ def test_batches_with_stored_masks_fill_every_lane(monkeypatch, size_factor, bat
     run = MaskedRun(dataclasses.replace(create_scenario(iteration_count=1), engine_counts=(3,)))
     assert not run.violations
     assert (run.list_batches(True), run.list_batches(False)) == ([Success()] * 2 * batch_count, [])
+
+
+@pytest.mark.parametrize("engine_count", [0, 2])
+def test_restarted_worker_is_not_omitted_instead_of_isolated_ones(started_attempts, engine_count):
+    """The S isolated workers keep their other connections, and the restarted one has no engine."""
+
+    async def run_job(job):
+        await job.upload_rows()
+        await asyncio.sleep(2)
+        cluster, workers = job.cluster, job.cluster.workers
+        cluster.fabric.block_links((other.host, each.host) for each in workers[:2] for other in workers)
+        await job.admin.seal_job(job.job_id)
+        await wait_until(lambda: any(isinstance(plan.task, AssignTask) for plan, _, _ in started_attempts))
+        workers[2].kill()
+        workers[2].start()
+        start_time = cluster.scheduler.now
+        await wait_until(lambda: job.read_job().state == "succeeded")
+        assert cluster.scheduler.now - start_time < MISSING_PEER_SECONDS / 2
+
+    run_script(run_job, engine_counts=(engine_count,))

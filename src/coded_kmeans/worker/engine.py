@@ -25,7 +25,7 @@ from coded_kmeans.worker.router import FrameRouter
 PEER_BACKLOG_BYTES = 8 * 2**20
 """About the socket buffers of one connection. A resumed worker may read all of them before it reads a plan."""
 MISSING_PEER_SECONDS = 60.0
-"""A restarted worker has no engine until it gets a plan, so attempts must not avoid it for longer than this."""
+"""How long after the last attempt with a peer a lane reports that it has no connection to it."""
 
 logger = logging.getLogger(__name__)
 

@@ -37,16 +37,22 @@ class BrokenLinks:
         return any(self._find_missing_peers(workers).values())
 
     def _find_missing_peers(self, workers: Collection[int]) -> dict[int, set[int]]:
+        """A link is broken if either end lacks its connection in lane 0, or both report it as missing or silent.
+
+        One report is no evidence: a restarted worker has no engine until it gets a plan, and a probe can be lost.
+        """
         missing_peers: dict[int, set[int]] = {index: set() for index in workers}
-        mask = build_bitmap(workers)
-        for index in workers:
-            heartbeat = self._registry.links[index].heartbeat
-            connected = (
-                decode_bitmap(heartbeat.connected_peers) & ~decode_bitmap(heartbeat.missing_lane_peers) | 1 << index
-            )
-            for peer in iterate_bitmap(mask & ~connected):
-                missing_peers[index].add(peer)
-                missing_peers[peer].add(index)
+        heartbeats, mask = {index: self._registry.links[index].heartbeat for index in workers}, build_bitmap(workers)
+        reported_peers = {
+            index: decode_bitmap(each.missing_lane_peers) | decode_bitmap(each.silent_peers)
+            for index, each in heartbeats.items()
+        }
+        for index, heartbeat in heartbeats.items():
+            disconnected = ~decode_bitmap(heartbeat.connected_peers) & ~(1 << index)
+            for peer in iterate_bitmap(mask & (disconnected | reported_peers[index])):
+                if disconnected >> peer & 1 or reported_peers[peer] >> index & 1:
+                    missing_peers[index].add(peer)
+                    missing_peers[peer].add(index)
         return missing_peers
 
     def choose_omitted(
