@@ -206,10 +206,9 @@ def test_saved_rows_of_the_release_are_recognized_under_any_name(cluster):
     job_id, rows = cluster.jobs["open"], cluster.data["a"]
     options = {"allow_unchanged": True, "on_receipt": stop_participation, "record_count": 150}
     with Client(cluster.launcher.directory / "profiles/a.toml", TIMEOUT_SECONDS) as holder:
-        with pytest.raises(InterruptedError, match=cluster.upload_names["open"]["a"]):
-            holder.participate(job_id, rows, **options)
-        with pytest.raises(InvalidInputError, match="has the same rows"):
-            holder.participate(job_id, rows, name="second", **options)
+        for name in (None, "second"):
+            with pytest.raises(InterruptedError, match=cluster.upload_names["open"]["a"]):
+                holder.participate(job_id, rows, name=name, **options)
         with pytest.raises(InvalidInputError, match="has the same rows"):
             holder.upload(job_id, rows, name="second")
         assert holder.get_status(job_id).row_count == 150

@@ -67,6 +67,8 @@ class ScannedUpload:
     rows: ScannedRows
     layout: ShareLayout
     shape_number: int
+    duplicate_name: str | None = None
+    """Of an upload with these rows but no `content_digest`, which the coordinator therefore cannot compare."""
 
 
 @dataclass(frozen=True)
@@ -111,14 +113,13 @@ class Uploader:
             has_explicit_name,
             key_id=self.compute_key_id(job_id),
         )
-        if not allow_duplicate and all(each.name != name for each in settings.uploads_without_digest):
-            for other in settings.uploads_without_digest:
-                if self.has_same_rows(job_id, other, rows):
-                    raise InvalidInputError(request.describe_duplicate(other.name))
+        others, duplicate_name = settings.uploads_without_digest, None
+        if not allow_duplicate and all(each.name != name for each in others):
+            duplicate_name = next((each.name for each in others if self.has_same_rows(job_id, each, rows)), None)
         await self.session.follow_configuration(settings.configuration_number)
         cluster = self.session.cluster.select_shape(settings.configuration_number)
         layout = ShareLayout(cluster.get_group(settings.surplus_count), settings.parameters)
-        return ScannedUpload(request, rows, layout, cluster.shape_number)
+        return ScannedUpload(request, rows, layout, cluster.shape_number, duplicate_name)
 
     def compute_key_id(self, job_id: str) -> str:
         return compute_mac(self.fingerprint_key, "key", job_id)
@@ -142,6 +143,8 @@ class Uploader:
 
     async def store_rows(self, upload: ScannedUpload, on_progress: ProgressCallback) -> UploadReceipt:
         """Call this within `Session.watch_revocations`. It may be repeated."""
+        if upload.duplicate_name is not None:
+            raise InvalidInputError(upload.request.describe_duplicate(upload.duplicate_name))
         rows = upload.rows
         receipt = await _Upload(self.session, upload, on_progress).run()
         on_progress(rows.row_count, rows.row_count)
