@@ -11,9 +11,13 @@ from coded_kmeans.evaluation.comparison import compare_with_reference
 from coded_kmeans.evaluation.holder_reports import combine_reports, verify_holder
 from tests.evaluation.support import create_holders
 
-DATA = SyntheticData(seed=0, row_count=600, holder_count=2, feature_count=2, cluster_count=12)
+RELEASE_SIZE = 64 * 2**6
+"""Every iteration releases the clusters of this many rows, which is their mean size."""
+DATA = SyntheticData(seed=0, row_count=12 * RELEASE_SIZE, holder_count=2, feature_count=2, cluster_count=12)
 SYNTHETIC_JOB = DATA.create_job(3, precision_bits=6)
-JOB = replace(SYNTHETIC_JOB, parameters=msgspec.structs.replace(SYNTHETIC_JOB.parameters, minimum_release_size=40))
+JOB = replace(
+    SYNTHETIC_JOB, parameters=msgspec.structs.replace(SYNTHETIC_JOB.parameters, minimum_release_size=RELEASE_SIZE)
+)
 
 
 def is_identical(job, holders):

@@ -164,7 +164,8 @@ def test_cancelled_jobs_keep_their_iterations_and_lose_their_rows():
         assert changes.download_results(job_id, "ab") == results
         assert cluster.get_status(unsealed_id).state == "cancelled"
         assert [cluster.upload_rows(job_id, holder).name for holder in "ab"] == ["rows", "rows"]
-        assert storage_checks._count_admitted_bytes(cluster.coordinators[0].service._context, 0) == 0
+        jobs = cluster.coordinators[0].service._context.view.jobs
+        assert len(jobs) == 2 and storage_checks._count_admitted_bytes(jobs.values(), 0) == 0
         with pytest.raises(RefusedError, match="its rows were deleted"):
             cluster.call("admin", "retry_job", job_id)
         cluster.finish_job(cluster.create_job("ab"), "ab")
