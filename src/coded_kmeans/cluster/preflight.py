@@ -68,7 +68,11 @@ def _probe_worker_links(cluster: ClusterConfig, workers: list[WorkerConfig]) -> 
     indexes = set(cluster.worker_indexes) - read_replaced_workers(workers)
     coordinators, revocation_ids, findings = _list_coordinators(cluster), read_revocation_ids(workers), list[Finding]()
     for config in (each for each in workers if each.index in indexes):
-        peers = coordinators if findings else _list_workers(cluster, indexes) + coordinators
+        peers = coordinators
+        if not findings:  # The revocation of a local worker is reported once, by its own probe of the coordinators.
+            local_indexes = indexes.intersection(each.index for each in workers)
+            findings += probe_services(cluster, config, _list_workers(cluster, local_indexes))
+            peers = _list_workers(cluster, indexes - local_indexes) + coordinators
         findings += probe_services(cluster, config, peers, revocation_ids)
     return findings
 
