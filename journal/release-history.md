@@ -54,6 +54,9 @@ Where the rows no longer change, a center that converges one row away from its l
 | The same, 1,024 holders | 27.1 MB | 109.6 MB |
 | Batch of 4,000 blocks of two holders, in the pass before it | 235.4 MB, 207 hops | 238.1 MB, 213 hops |
 
+On six worker processes that shared five cores with other work, a warm start of 4 holders with 1,000 rows each, 32 clusters and 2 iterations ran alternately at 7e23089c and with the history.
+Its final update took 0.32, 0.26 and 0.32 s before, and 0.25, 0.35 and 0.61 s after. From the seal to the end it took 7.0, 6.6 and 8.3 s, and then 5.2, 7.4 and 10.1 s. The load explains more than the change.
+
 The totals of that pass are five times as wide per holder, so a batch of many holders is split sooner. Each part of the update reads them whole. With 1,024 clusters and 1,024 holders they have 40 MiB,
 and the predicted memory of a part exceeds the limit of a 512 MiB budget in a group without surplus answers.
 

@@ -5,7 +5,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from tests.faults.checker import check_history
+from tests.faults.checker import check_history, update_centers
 from tests.faults.history import Recorder, encode_array
 
 JOB = {
@@ -191,3 +191,12 @@ def test_loss_is_a_violation_even_if_the_holder_uploads_the_rows_again(tmp_path)
     first_status_step = next(name for name, step in STEPS.items() if step[0] == "get_status")
     report = check_steps(tmp_path / "history", {first_status_step: status})
     assert any("acknowledged shares were lost" in message for message in report.violations[1])
+
+
+def test_model_of_the_release_history_withholds_until_three_rows_have_changed():
+    job, history = JOB | {"precision_bits": 8, "iteration_count": 1}, {}
+    rows, centers, flags = np.arange(20)[:, None] ** 2 % 251, np.zeros((1, 1), int), []
+    for count in (6, 7, 8, 9, 9):
+        uploads = {("a", "rows"): rows[:6], ("b", "rows"): rows[6 : 6 + count]}
+        flags += update_centers(job, 1, uploads, centers, np.zeros(1, bool), history)[1].tolist()
+    assert flags == [False, True, True, False, False]
