@@ -217,7 +217,8 @@ def test_spare_with_a_full_disk_blocks_no_replacement_of_a_full_worker():
         cluster.run_until(lambda: cluster.count_copies("/rows-") == 6)
         cluster.advance_time(3)  # A failed write of an audit segment would reveal the spare's fault.
         cluster.disks[6].get_free_bytes = cluster.disks[7].get_free_bytes  # As with a quota, so that it is chosen.
-        fail_writes(cluster, [0, 1, 6])
+        fail_writes(cluster, [0, 1])
+        cluster.disks[6].full_count = 1  # Just before its choice, because its next probe reveals the fault.
         for index in (0, 1, 6):
             with contextlib.suppress(UnavailableError):
                 cluster.call("admin", "replace_worker", index)
