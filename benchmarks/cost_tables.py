@@ -14,6 +14,8 @@ VARIED_OPTIONS = {
     "precision-bits": (8, 12, 16, 20, 24),
     "group-size": (50, 60, 75, 100, 150),
 }
+SPLIT_UPLOADS = {("group-size", 50): {"holders": 80}}
+"""The largest of 40 uploads would exceed the limit on its segments."""
 NO_TUNNEL = {"network-core-seconds-per-gigabyte": 1, "worker-megabytes-per-second": 1175}
 MACHINES = {
     "The defaults": {},
@@ -53,7 +55,7 @@ def print_predictions(name: str, values: tuple[int, ...]) -> None:
     titles = "Groups", "kB per row-pass", "Hops per batch", "Hops per update", "Predicted hours", "With pauses"
     print_header(f"`--{name}`", *titles, "With pauses and stored masks")
     for value in values:
-        plan = run_command("plan", NIGHTLY_JOB | {name: value})
+        plan = run_command("plan", NIGHTLY_JOB | {name: value} | SPLIT_UPLOADS.get((name, value), {}))
         print_row(
             value,
             f"{plan['group_count']} of {plan['group_size']}",
