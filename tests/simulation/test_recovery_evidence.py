@@ -9,11 +9,12 @@ import pytest
 
 from coded_kmeans.api.objects import is_staged_name
 from coded_kmeans.client.transfer import upload
+from coded_kmeans.coordinator.audit.outbox import Outbox
 from coded_kmeans.coordinator.recovery.confirmation import Confirmation
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.state import lifecycle
-from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Generation
+from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, PENDING_AUDIT_PREFIX, Generation
 from coded_kmeans.errors import NotFoundError, UnavailableError
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
@@ -295,3 +296,16 @@ def test_connected_worker_that_sends_no_report_causes_no_endless_reconciliation(
             cluster.advance_time(5)
         cluster.advance_time(10)
         cluster.finish_job(job_id, "a")
+
+
+def test_pending_entries_are_recovered_in_few_transactions():
+    """Each transaction makes every coordinator read all pending entries again."""
+    revocation_ids = [compute_identity_revocation_id(Identity("holder", f"h{index}")) for index in range(120)]
+    with start_recovery_cluster(group_size=4) as cluster:
+        with mock.patch.object(Outbox, "settle_entries"):
+            cluster.call("admin", "add_revocations", revocation_ids)
+            transactions = []
+            cluster.on_transaction = transactions.append
+            lose_store(cluster)
+            assert list_actions(cluster) == ["revoke"] * 120
+        assert sum(any(key.startswith(PENDING_AUDIT_PREFIX) for key in each) for each in transactions) < 10

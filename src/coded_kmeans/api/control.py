@@ -98,7 +98,7 @@ class StoreRecord(Message, frozen=True):
     audit_entries: dict[str, bytes] = msgspec.field(default_factory=dict)
     """Pending entries by object name. The worker stores the record only after them."""
     replaces_job: bool = False
-    """Whether this job record supersedes the worker's even if it does not extend that. It needs the same count."""
+    """Whether a job record or a seal need not extend the worker's job record. It needs the same count too."""
 
 
 class StoreAuditEntries(Message, frozen=True):

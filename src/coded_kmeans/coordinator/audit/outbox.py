@@ -23,7 +23,7 @@ from coded_kmeans.api.audit_copies import (
 )
 from coded_kmeans.api.control import StoreAuditEntries
 from coded_kmeans.api.objects import parse_object_name
-from coded_kmeans.api.record_versions import get_record_scope
+from coded_kmeans.api.record_versions import RecordVersion, get_record_scope
 from coded_kmeans.api.records import CLUSTER_SCOPE, encode_record
 from coded_kmeans.coordinator.audit.copies import WorkerCopies
 from coded_kmeans.coordinator.audit.outcomes import is_in_effect, is_superseded
@@ -50,6 +50,7 @@ COPY_POLL_SECONDS = 0.05
 UNDO_DELAY_SECONDS = 5.0
 """A change must be absent for this long, because a worker reports an entry before the record that follows it."""
 CONFLICT_SCAN_ENTRY_COUNT = 1000
+CHUNK_ENTRY_COUNT = TRANSACTION_SIZE // 2
 _INDEPENDENT_KINDS = ("manifest", "staging", "revocation", "readmission")
 """Such a record implies no other change of its scope."""
 
@@ -81,6 +82,8 @@ class Outbox:
         """By key, the records of the first view with the change. Those of a later view may never get copies."""
         self._effects: dict[tuple[int, str], bool] = {}
         """By the view's `reset_count` and key, whether the change was in effect when its job was last seen."""
+        self._record_index: tuple[object, ExpectedRecords, dict[str, RecordVersion]] = None, {}, {}
+        """The records of the latest scope, those that are not independent, and all versions by name."""
         self._durable_events: set[str] = set()
         """The object names of the pending events that have been seen on 2 S + 1 members of each group."""
 
@@ -184,21 +187,31 @@ class Outbox:
 
     async def recover_entries(self, known_names: set[str]) -> None:
         """Write the workers' pending entries that the store lacks. `known_names` caches those that it has."""
+        while not await self._write_missing_entries(known_names):
+            pass
+
+    async def _write_missing_entries(self, known_names: set[str]) -> bool:
+        """Return False if another coordinator has written one of them meanwhile."""
         context, names = self._context, self._copies.list_pending_names()
         known_names.intersection_update(names)
         await context.view.refresh()  # After the inventories: an entry's transaction precedes its copies.
         first_key, stored = find_first_retained_key(context), context.view.pending_audit_entries
-        for name in names:
-            if name in known_names or (key := parse_pending_key(name)) < first_key or key in self._get_entries():
-                continue
-            if await context.catalog.store.get(AUDIT_PREFIX + key):
-                known_names.add(name)
-            elif entry := await self._copies.fetch_object(name, decode_entry):
-                conditions = {
-                    AUDIT_PREFIX + key: 0,
-                    PENDING_AUDIT_PREFIX + key: stored[key].revision if key in stored else 0,
-                }
-                await context.catalog.write(conditions, {PENDING_AUDIT_PREFIX + key: entry})
+        entries = self._get_entries()
+        keys = {name: parse_pending_key(name) for name in names if name not in known_names}
+        missing = [(name, key) for name, key in keys.items() if key >= first_key and key not in entries]
+        for start in range(0, len(missing), CHUNK_ENTRY_COUNT):  # Each transaction makes every view read the outbox.
+            chunk, conditions, records = missing[start : start + CHUNK_ENTRY_COUNT], {}, {}
+            settled = await asyncio.gather(*(context.catalog.store.get(AUDIT_PREFIX + key) for _, key in chunk))
+            for (name, key), settled_entry in zip(chunk, settled, strict=True):
+                if settled_entry:
+                    known_names.add(name)
+                elif entry := await self._copies.fetch_object(name, decode_entry):
+                    conditions[AUDIT_PREFIX + key] = 0
+                    conditions[PENDING_AUDIT_PREFIX + key] = stored[key].revision if key in stored else 0
+                    records[PENDING_AUDIT_PREFIX + key] = entry
+            if records and not await context.catalog.write(conditions, records):
+                return False
+        return True
 
     def list_keys(self) -> list[str]:
         """Return the keys of the entries whose transactions the view reflects completely."""
@@ -210,11 +223,13 @@ class Outbox:
         if entry.job_id in self._context.view.tombstones and entry.action != "delete":
             return {}
         records = self._publisher.table.get_records(entry.job_id or CLUSTER_SCOPE)
-        return {
-            version: record
-            for version, record in records.items()
-            if version.name == entry.subject or parse_object_name(version.name)[1] not in _INDEPENDENT_KINDS
-        }
+        if self._record_index[0] is not records:  # A scope can have thousands of independent records and entries.
+            shared = {
+                each: records[each] for each in records if parse_object_name(each.name)[1] not in _INDEPENDENT_KINDS
+            }
+            self._record_index = records, shared, {version.name: version for version in records}
+        _, shared, versions = self._record_index
+        return {**shared, **({version: records[version]} if (version := versions.get(entry.subject)) else {})}
 
     def track_changes(self) -> None:
         """Call this after each change of the view."""
@@ -315,8 +330,8 @@ class Outbox:
         self._absence_times = {key: time for key, time in self._absence_times.items() if key in pending}
         self._durable_events &= {each.object_name for each in pending.values()}
         keys = [key for key in self.list_keys() if self._is_settled(key, pending[key])]
-        values, chunk_size = await self.encode_outcomes(keys), TRANSACTION_SIZE // 2
-        for chunk in (keys[start : start + chunk_size] for start in range(0, len(keys), chunk_size)):
+        values = await self.encode_outcomes(keys)
+        for chunk in (keys[start : start + CHUNK_ENTRY_COUNT] for start in range(0, len(keys), CHUNK_ENTRY_COUNT)):
             stored = await asyncio.gather(*(context.catalog.store.get(AUDIT_PREFIX + key) for key in chunk))
             conditions, writes = {}, dict[str, bytes | None]()
             for key, existing in zip(chunk, stored, strict=True):

@@ -96,7 +96,7 @@ class MetadataView:
         self.tombstones: dict[str, int] = {}
         """The revision of each deleted job's tombstone."""
         self.admission_revision = 0
-        self.revocation_ids: list[str] = []
+        self.revocation_ids: dict[str, None] = {}
         self.readmission_ids: list[str] = []
         self.pending_audit_entries: dict[str, Entry] = {}
         """By the rest of the key. They include the unsettled entries of all changes in the view."""
@@ -296,7 +296,7 @@ class MetadataView:
         self.stored_jobs = {progress.job.job_id: progress for progress in ordered}
         self.tombstones = {job_id: revision for job_id, (_, revision) in tombstones.items()}
         self.admission_revision = admission.revision if (admission := snapshot.get_entry(ADMISSION_KEY)) else 0
-        self.revocation_ids, self.readmission_ids = list(revocations), list(readmissions)
+        self.revocation_ids, self.readmission_ids = dict.fromkeys(revocations), list(readmissions)
         self.peer_certificates.add_revocations(revocations)
         self.leases = {resource: Lease(*lease) for resource, lease in leases.items()}
         self.coordinators = {int(index): record for index, (record, _) in coordinators.items()}
