@@ -118,6 +118,7 @@ Each file records one design decision: the problem, the options with their figur
 - [store-round-trips.md](store-round-trips.md): Linearizable reads in one round trip, and a view from one snapshot
 - [record-confirmation.md](record-confirmation.md): What a response may confirm, and which record wins in a recovery
 - [replacement-quorums.md](replacement-quorums.md): Replacements that the replaced workers know nothing of
+- [recovery-evidence.md](recovery-evidence.md): Which reports prove which records
 - [recovery-machine.md](recovery-machine.md): Recovery as a state machine
 - [metadata-restore.md](metadata-restore.md): Recovering from a loss of the metadata
 - [stored-configuration.md](stored-configuration.md): Refusing a start whose parameters contradict the stored shares

@@ -6,6 +6,12 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
+| fixed | [A recovery counted a report and ignored its records](bugs/recovery-ignores-counted-report.md) |
+| fixed | [A confirmed record was deleted before its successor had a copy](bugs/record-deleted-before-its-successor.md) |
+| fixed | [Groups that had missed the end of a reconfiguration confirmed a deletion or a revocation](bugs/old-groups-confirm-removal.md) |
+| fixed | [Workers that release 0.4.0 or earlier had replaced acknowledged uploads beside an earlier store](bugs/early-replacements-are-not-fenced.md) |
+| partly fixed | [Audit entries without a record were listed or answered without their copies](bugs/audit-entry-without-copies.md) |
+| open | [A snapshot of release 0.3.0 or earlier loses a withdrawal or a deletion that had no copy](bugs/early-snapshot-drops-removal.md) |
 | fixed | [An old etcd member joined a new store, and stopped or split it](bugs/old-etcd-member-returns.md) |
 | fixed | [Members with raised terms outvoted the etcd member that had every entry](bugs/raised-terms-outvote-intact-etcd-member.md) |
 | fixed | [An etcd member with an earlier disk split the store](bugs/rolled-back-etcd-member-splits-store.md) |
@@ -97,6 +103,11 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
+| fixed | [A job that was shown as deleted was shown again through another group](bugs/deleted-job-returns-through-other-group.md) |
+| fixed | [A deletion turned an undone audit entry into a confirmed one](bugs/deletion-confirms-undone-entry.md) |
+| open | [A dropped change can be listed as confirmed after the time was set back by over 30 days](bugs/dropped-change-is-listed-as-confirmed.md) |
+| open | [After a rollback, 2 S + 1 workers that missed a change can show an earlier state](bugs/read-quorum-shows-earlier-state.md) |
+| fixed | [A status said that an acknowledged upload had lost shares](bugs/earlier-status-reports-lost-shares.md) |
 | partly fixed | [A summary line with few digits is read, and an address that reads as records is refused](bugs/csv-with-two-meanings.md) |
 | fixed | [A CSV record of only delimiters was skipped, so later labels shifted](bugs/record-of-delimiters-is-skipped.md) |
 | fixed | [In a group of 3 S + 1 workers, a repair from the last D + 1 shares spread a wrong one](bugs/repair-from-last-shares-spreads-wrong-share.md) |
@@ -379,6 +390,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
+| fixed | [A snapshot's rejected upload refused its correction](bugs/restored-upload-refuses-correction.md) |
 | open | [Memory grows with the pages of a Parquet file](bugs/large-pages-grow-memory.md) |
 | open | [Large, nearly constant features among sentinels are refused as sums](bugs/timestamps-look-like-sums.md) |
 | fixed | [An upload timed out in the queue of a healthy coordinator](bugs/queued-upload-times-out.md) |
