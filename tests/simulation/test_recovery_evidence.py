@@ -309,3 +309,17 @@ def test_pending_entries_are_recovered_in_few_transactions():
             lose_store(cluster)
             assert list_actions(cluster) == ["revoke"] * 120
         assert sum(any(key.startswith(PENDING_AUDIT_PREFIX) for key in each) for each in transactions) < 10
+
+
+def test_confirmed_deletion_blocks_no_list_while_no_disk_can_store_the_generation():
+    with start_recovery_cluster(group_size=4) as cluster:
+        job_id, deleted_id = cluster.create_job(), cluster.create_job("")
+        cluster.call("admin", "delete_job", deleted_id)
+        cluster.advance_time(1)
+        for disk in cluster.disks:
+            disk.full_count += 1
+        cluster.restart_coordinators(cluster.save_store())
+        with pytest.raises(UnavailableError):
+            cluster.call("admin", "cancel_job", job_id)
+        cluster.restart_coordinators(cluster.save_store())
+        assert [each.job_id for each in cluster.call("admin", "list_jobs")] == [job_id]

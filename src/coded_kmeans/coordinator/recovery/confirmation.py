@@ -300,8 +300,7 @@ class Confirmation:
             del self._reported_uploads[job_id]
         if not is_partitioned and not context.view.is_reconciled:
             return
-        if context.cluster.group_count > 1:
-            await self._report_deletions()
+        await self._report_deletions()
         for job_id in list(context.view.jobs):
             progress = context.view.jobs.get(job_id)
             if not progress or (progress.job.state == "succeeded" and not is_partitioned):
