@@ -7,6 +7,6 @@ State: partly fixed. Harm: leak.
 - **Cause:** The command skipped the certificates of etcd's CA, and etcd got no revocation list.
 - **Fix:** The command stores their serial numbers as revocations, which the workers copy like all others. `cluster up` adds those in the store to a CRL beside the member's certificate.
   In etcd's source, `checkCRL` reads that file for each accepted connection, compares only serial numbers, and verifies no signature. So the launcher signs it with a temporary key, and restarts the member to close open connections.
-- **What remains:** Another certificate for the same key stays valid until it is revoked too. etcd does not check the members that it dials, so an untrusted member must leave through `cluster reconfigure`.
+- **What remains:** [Three gaps](etcd-revocations-have-gaps.md) were closed later. etcd does not check the members that it dials, so an untrusted member must leave through `cluster reconfigure`.
 - **Cost:** One range read per member and probe. A revocation restarts every member once, which interrupts the store for an election.
 - **Test:** `tests/cluster/test_etcd_revocations.py` runs real members. It failed before the fix, and passes.

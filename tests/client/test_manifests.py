@@ -503,3 +503,11 @@ def test_path_may_be_listed_in_another_unicode_form(name, listed_name):
 def test_column_may_be_named_in_another_unicode_form(names):
     for data in (write_file("a.csv", f"title\n{';'.join(names)}\n1;2\n"), pa.table([[1], [2]], names)):
         assert next(open_sources(data, ["Malm\u00f6", "net amount"])[0].read_chunks(1)).tolist() == [[1, 2]]
+
+
+@pytest.mark.parametrize("field", ['"files": ["accounts.csv"]', f'"sha256": "{"0" * 64}"'])
+def test_refusal_names_a_compression_that_may_have_followed_the_manifest(field):
+    (path := Path("accounts.csv.gz")).write_bytes(gzip.compress(CONTENT.encode()))
+    write_file("accounts.csv.manifest.json", f'{{"record_count": 2, {field}}}')
+    with pytest.raises(InvalidInputError, match="must describe the compressed file"):
+        read_rows(path)

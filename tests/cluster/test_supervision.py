@@ -93,3 +93,10 @@ def test_read_only_bundle_keeps_running_until_it_is_stopped(bundle):
             assert process.wait(30) == 0 and get_pids(bundle) == [None] * 4
         finally:
             subprocess.run(["umount", "--lazy", bundle.directory], check=True)
+
+
+def test_wrong_path_in_one_configuration_does_not_keep_the_others_stopped(bundle):
+    path = bundle.directory / "workers/1/config.toml"
+    path.write_text(path.read_text().replace("cluster.toml", "missing.toml"))
+    with start_supervisor(bundle):
+        wait_for_states(bundle, ["running"] * 4)  # These processes do not read the cluster file.

@@ -7,6 +7,7 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from cryptography import x509
 
 from coded_kmeans import InvalidInputError, RefusedError
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, WorkerConfig, load_config
@@ -243,3 +244,11 @@ def test_retired_coordinator_gets_no_certificate(tmp_path):
     )
     with pytest.raises(InvalidInputError, match="is for"):
         sign_requests(bundle, tmp_path / "requests", tmp_path / "cluster", 1)
+
+
+def test_bundles_of_changed_etcd_members_have_the_revoked_certificates(tmp_path):
+    files = ClusterFiles(create_directory(tmp_path), tmp_path, None)
+    roster = match_inventory(load_config(files.profile.cluster, ClusterConfig), parse_inventory(LATER_HOSTS))
+    files.update_members(roster, ["1" * 32, serial_id := "2" * 24 + "0" * 16])
+    lists = [x509.load_der_x509_crl(path.read_bytes()) for path in tmp_path.glob("hosts/*/metadata/*/revoked.crl")]
+    assert [[entry.serial_number for entry in each] for each in lists] == [[int(serial_id, 16)]] * 3

@@ -118,7 +118,7 @@ class ReconfigurableCluster(recovery.RecoveryCluster):
             discard_revoked_keys=lambda revocation_ids: None,
             commit_configuration=functools.partial(setattr, self, "signed"),
             update_processes=self._start_added_workers,
-            update_members=lambda roster: [],
+            update_members=lambda roster, revocation_ids: [],
         )
 
         async def run_command(_, network):

@@ -70,3 +70,29 @@ def test_root_leaves_client_state_to_the_owner_of_its_directory(tmp_path):
     Revocations(PeerCertificates(), tmp_path / "revocations", "cluster").add_ids(["holder:north"])
     write_state_file(tmp_path / "state/configuration", b"content")
     assert [path.stat().st_uid for path in Path(tmp_path).rglob("*")] == [65534] * 3
+
+
+@pytest.fixture
+def private_umask():
+    previous_umask = os.umask(0o077)
+    yield
+    os.umask(previous_umask)
+
+
+def test_saved_configuration_is_readable_by_every_user_of_the_profile(tmp_path, private_umask):
+    write_state_file(path := tmp_path / "configuration", b"content")
+    assert stat.S_IMODE(path.stat().st_mode) == 0o644
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change an owner")
+def test_new_key_and_certificate_keep_the_owner_and_the_permissions(tmp_path, private_umask):
+    initialize_cluster(tmp_path, worker_count=4, privacy_threshold=1, fault_threshold=1, holders=["north"])
+    profile = tmp_path / "profiles/north.toml"
+    for path in map(profile.with_suffix, (".key", ".crt")):
+        os.chown(path, 65534, 65533)
+        path.chmod(0o640)
+    (tmp_path / "request").write_bytes(create_requests(profile, is_new_key=True))
+    (tmp_path / "issued").write_bytes(sign_requests(profile, tmp_path / "request", tmp_path, 1))
+    install_certificates(profile, tmp_path / "issued")
+    statuses = [profile.with_suffix(suffix).stat() for suffix in (".key", ".crt", ".key.fingerprint-v1")]
+    assert [(each.st_uid, each.st_gid, stat.S_IMODE(each.st_mode)) for each in statuses] == [(65534, 65533, 0o640)] * 3

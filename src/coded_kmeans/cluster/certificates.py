@@ -28,6 +28,8 @@ VALIDITY_PERIOD = datetime.timedelta(days=3650)
 MAXIMUM_NAME_BYTES = 64
 """The upper bound of an X.509 common name (RFC 5280, appendix A)."""
 SERIAL_DIGEST_BYTES = 11
+ETCD_AUTHORITY_SUFFIX = "-etcd"
+"""Follows the cluster id in the name of etcd's CA."""
 
 
 class CertificateAuthority:
@@ -127,6 +129,9 @@ def _create_builder(
     now = datetime.datetime.now(datetime.UTC)
     key_identifier = x509.SubjectKeyIdentifier.from_public_key(public_key)
     key_digest = int.from_bytes(key_identifier.digest[:SERIAL_DIGEST_BYTES])
+    # etcd revokes by serial number, so all certificates for one of its keys have the same.
+    is_etcd = str(issuer.get_attributes_for_oid(x509.NameOID.COMMON_NAME)[0].value).endswith(ETCD_AUTHORITY_SUFFIX)
+    serial_suffix = 0 if is_etcd else secrets.randbits(SERIAL_RANDOM_BITS)
     key_usage = x509.KeyUsage(
         digital_signature=True,
         key_cert_sign=is_authority,
@@ -143,7 +148,7 @@ def _create_builder(
         .subject_name(subject)
         .issuer_name(issuer)
         .public_key(public_key)
-        .serial_number(key_digest << SERIAL_RANDOM_BITS | secrets.randbits(SERIAL_RANDOM_BITS))
+        .serial_number(key_digest << SERIAL_RANDOM_BITS | serial_suffix)
         .not_valid_before(now - MAXIMUM_CLOCK_SKEW)
         .not_valid_after(now + validity_period)
         .add_extension(x509.BasicConstraints(ca=is_authority, path_length=0 if is_authority else None), critical=True)
@@ -167,7 +172,7 @@ def _write_key_pair(
     write_file(certificate_path, certificate.public_bytes(serialization.Encoding.PEM))
 
 
-def write_key(private_key: ec.EllipticCurvePrivateKey, path: Path) -> None:
+def write_key(private_key: ec.EllipticCurvePrivateKey, path: Path, template: Path | None = None) -> None:
     encoding, key_format = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
     create_directory(path.parent)
-    write_private_file(path, private_key.private_bytes(encoding, key_format, serialization.NoEncryption()))
+    write_private_file(path, private_key.private_bytes(encoding, key_format, serialization.NoEncryption()), template)

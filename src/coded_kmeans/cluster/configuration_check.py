@@ -4,6 +4,7 @@ import functools
 from pathlib import Path
 
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, WorkerConfig, load_config, parse_config
+from coded_kmeans.api.configuration import ConfigurationError
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.service.configuration_file import ConfigurationFiles
 
@@ -19,11 +20,10 @@ def check_stored_configurations(directory: Path, skips_invalid_processes: bool =
         for path in sorted((directory / kind).glob("*/config.toml")):
             try:
                 config = load_config(path, config_type)
-            except InvalidInputError:
-                if skips_invalid_processes:
-                    continue
-                raise
-            cluster = parse_cluster(config.cluster.resolve())
-            clusters.append(ConfigurationFiles(path, config, cluster, reads_data_directory=False).cluster)
+                cluster = parse_cluster(config.cluster.resolve())
+                clusters.append(ConfigurationFiles(path, config, cluster, reads_data_directory=False).cluster)
+            except InvalidInputError as error:
+                if isinstance(error, ConfigurationError) or not skips_invalid_processes:
+                    raise
     clusters.insert(0, parse_cluster((directory / "cluster.toml").resolve()))
     return max(clusters, key=lambda cluster: cluster.configuration_number)

@@ -31,7 +31,7 @@ from coded_kmeans.api.configuration import Configuration
 from coded_kmeans.api.signed_configuration import encode_configuration
 from coded_kmeans.api.sites import Site
 from coded_kmeans.cluster.addresses import list_certificate_hosts
-from coded_kmeans.cluster.certificates import CertificateAuthority
+from coded_kmeans.cluster.certificates import ETCD_AUTHORITY_SUFFIX, CertificateAuthority
 from coded_kmeans.cluster.etcd import MemberConfig
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import InvalidInputError
@@ -240,7 +240,7 @@ def _create_process(
 
 def _write_members(directory: Path, cluster_id: str, layout: Layout) -> CertificateAuthority:
     """Write the etcd members' directories and return etcd's CA."""
-    authority = CertificateAuthority.create(f"{cluster_id}-etcd")
+    authority = CertificateAuthority.create(cluster_id + ETCD_AUTHORITY_SUFFIX)
     authority.save(directory / "etcd-ca.crt", directory / "etcd-ca.key")
     issuer = authority if layout.has_keys else None
     for index, endpoint in enumerate(layout.members):

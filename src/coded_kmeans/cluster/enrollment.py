@@ -75,7 +75,7 @@ def create_requests(target: Path, *, is_new_key: bool) -> bytes:
     requests = []
     for credential in list_credentials(target):
         if is_new_key or not credential.requested_key.exists():
-            certificates.write_key(certificates.generate_key(), credential.pending_key)
+            certificates.write_key(certificates.generate_key(), credential.pending_key, credential.private_key)
         requests.append(
             certificates.create_request(credential.identity, certificates.load_key(credential.requested_key))
         )
@@ -143,9 +143,10 @@ def install_certificates(target: Path, certificate_path: Path) -> list[Path]:
         if credential.pending_key.exists():
             if credential.identity.role == "holder" and credential.private_key.exists():
                 fingerprint_key = load_fingerprint_key(credential.private_key)
-                write_private_file(get_fingerprint_key_path(credential.private_key), fingerprint_key)
+                key_path = get_fingerprint_key_path(credential.private_key)
+                write_private_file(key_path, fingerprint_key, credential.private_key)
             rename_path(credential.pending_key, credential.private_key)
-        write_file(credential.certificate, certificate.public_bytes(Encoding.PEM))
+        write_file(credential.certificate.resolve(), certificate.public_bytes(Encoding.PEM))
     return replaced_paths
 
 

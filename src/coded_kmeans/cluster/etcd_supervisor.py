@@ -148,19 +148,22 @@ class MemberSupervisor:
                     write_file(self._marker_path, _MARKER_TEXT.encode())
         if serving_indexes:
             self._import_audit_logs()
-            if self._apply_revocations(serving_indexes[0]):
-                return self.run_members(should_compare_contents=False)
+        if self._apply_revocations(serving_indexes):
+            return self.run_members(should_compare_contents=False)
         return self._errors
 
-    def _apply_revocations(self, serving_index: int) -> bool:
+    def _apply_revocations(self, serving_indexes: Sequence[int]) -> bool:
         """Restart each member whose CRL grows, because etcd keeps open connections. Return whether to probe again."""
-        from coded_kmeans.cluster.etcd_revocations import fetch_revoked_serial_numbers, update_revocation_list
+        from coded_kmeans.cluster.etcd_revocations import fetch_revocation_ids, update_revocation_list
 
         if not (members := [each for each in self._members if each.is_settled]):
             return False
-        try:
-            serial_numbers = fetch_revoked_serial_numbers(members[0].config, members[0].config.endpoints[serving_index])
+        config = members[0].config
+        try:  # If the others refuse this host's certificate, only its own member answers.
+            revocation_ids = fetch_revocation_ids(config, config.endpoints[[*serving_indexes, config.index][0]])
         except UnavailableError as error:  # Another host's restart may have caused an election.
+            if not serving_indexes:
+                return False
             self._failed_read_count += 1
             if self._failed_read_count == _MAXIMUM_READ_COUNT:
                 self._errors.append(CodedKMeansError(f"cannot read the revocations for etcd: {error}"))
@@ -168,7 +171,7 @@ class MemberSupervisor:
         has_restarted = False
         for member in members:
             try:
-                if update_revocation_list(member.config, serial_numbers):
+                if update_revocation_list(member.config, revocation_ids):
                     self._start_member(member, should_join=False)
                     has_restarted = True
             except (CodedKMeansError, OSError, ValueError) as error:

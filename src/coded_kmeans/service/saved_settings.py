@@ -55,6 +55,6 @@ def check_saved_settings(config_path: Path, config: WorkerConfig | CoordinatorCo
     settings = _Settings(str(directory), config.retention_seconds if isinstance(config, CoordinatorConfig) else None)
     try:
         if settings != previous:
-            write_file(path, msgspec.json.encode(settings), owner_path=config_path)
+            write_file(path, msgspec.json.encode(settings), template=config_path)
     except OSError as error:
         logger.warning("cannot save the settings in %s: %s", path, error.strerror)

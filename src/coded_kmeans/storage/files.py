@@ -29,16 +29,34 @@ def create_synced_file(path: Path, mode: int = 0o666) -> Iterator[BinaryIO]:
         os.fsync(file.fileno())
 
 
-def write_file(path: Path, content: bytes, mode: int = 0o666, owner_path: Path | None = None) -> None:
-    """Replace `path` atomically and durably. It gets the owner of `owner_path`, by default of the replaced file."""
-    with open_atomic_file(path, mode) as file:
+def write_file(path: Path, content: bytes, template: Path | None = None) -> None:
+    """Replace `path` atomically and durably. It gets the owner and mode of `template`, by default the replaced file."""
+    _replace_file(path, content, 0o666, template or path, 0o666)
+
+
+def write_private_file(path: Path, content: bytes, template: Path | None = None) -> None:
+    """As `write_file`, with the mode 0600. Only a `template` can give its group access."""
+    _replace_file(path, content, 0o600, template or path, 0o660 if template else 0o600)
+
+
+def write_public_file(path: Path, content: bytes) -> None:
+    """As `write_file`, with the owner of its directory, and the mode 0644 whatever the umask."""
+    with open_atomic_file(path) as file:
         file.write(content)
-        _copy_owner(owner_path or path, file.fileno())
+        _copy_owner(path.parent, file.fileno())
+        with suppress(OSError):  # The file system may have no modes.
+            os.fchmod(file.fileno(), 0o644)
     sync_directory(path.parent)
 
 
-def write_private_file(path: Path, content: bytes) -> None:
-    write_file(path, content, 0o600)
+def _replace_file(path: Path, content: bytes, mode: int, template: Path, permitted_bits: int) -> None:
+    with open_atomic_file(path, mode) as file:
+        file.write(content)
+        with suppress(OSError):  # `template` may be missing, and only root can give a file to another user.
+            status = template.stat()
+            os.fchown(file.fileno(), status.st_uid, status.st_gid)
+            os.fchmod(file.fileno(), status.st_mode & permitted_bits)
+    sync_directory(path.parent)
 
 
 def append_file(path: Path, content: bytes) -> None:

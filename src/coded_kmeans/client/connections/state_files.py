@@ -5,7 +5,7 @@ import os
 from pathlib import Path
 
 from coded_kmeans.errors import CodedKMeansError
-from coded_kmeans.storage.files import create_missing_path, write_file
+from coded_kmeans.storage.files import create_missing_path, write_public_file
 
 
 def list_state_paths(path: Path) -> list[Path]:
@@ -25,7 +25,7 @@ def write_state_file(path: Path, content: bytes) -> None:
     for each in list_state_paths(path):
         try:
             create_missing_path(each.parent, is_directory=True)
-            write_file(each, content, 0o600, owner_path=each.parent)
+            write_public_file(each, content)
             return
         except OSError as error:
             failures.append(f"{each}: {error.strerror}")

@@ -13,7 +13,7 @@ from typing import Any, Literal
 
 from numpy.typing import NDArray
 
-from coded_kmeans.client.sources.formats import CSV_SUFFIXES, detect_format
+from coded_kmeans.client.sources.formats import COMPRESSION_BY_SUFFIX, CSV_SUFFIXES, detect_format
 from coded_kmeans.client.sources.manifest_search import ManifestSearch
 from coded_kmeans.client.sources.manifests import (
     DIRECTORY_MANIFEST_NAME,
@@ -204,7 +204,10 @@ class ExportCheck:
         expectations = self._expectations[file]
         for manifest_path, entry in expectations.entries:
             if entry is None and row_count:
-                raise IncompleteExportError(f"{file}: found {row_count} records, but {manifest_path} does not list it")
+                raise IncompleteExportError(
+                    f"{file}: found {row_count} records, but {manifest_path} does not list it"
+                    + _advise_compression(file)
+                )
             if entry and entry.record_count is not None:
                 check_record_count(str(manifest_path), entry.record_count, str(file), row_count)
         for total in expectations.totals:
@@ -220,7 +223,7 @@ class ExportCheck:
                 if expectations.sha256 != entry.sha256.lower():
                     raise IncompleteExportError(
                         f"{file}: its SHA-256 is {expectations.sha256}, but {manifest_path} declares {entry.sha256}, "
-                        "so the file is truncated, damaged or from another export"
+                        f"so the file is truncated, damaged or from another export{_advise_compression(file)}"
                     )
 
     def _add_total(self, total: _Total, files: Sequence[Path]) -> None:
@@ -273,6 +276,11 @@ class ExportCheck:
             files = list(locations)
             name, advice = (_format_paths(files), _SUBSET_ADVICE) if may_be_subset else (str(export_path), "")
             self._add_total(_Total(str(manifest_path), manifest.record_count, name, len(files), advice), files)
+
+
+def _advise_compression(file: Path) -> str:
+    is_compressed = file.suffix.lower() in COMPRESSION_BY_SUFFIX
+    return "; a manifest must describe the compressed file, so write it after the compression" if is_compressed else ""
 
 
 def _normalize_path(path: PurePosixPath, form: Literal["NFC", "NFD"]) -> PurePosixPath:

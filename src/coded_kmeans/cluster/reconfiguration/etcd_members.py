@@ -4,7 +4,7 @@ No membership is changed online, because a reconciliation recovers every confirm
 """
 
 import shutil
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 
 from coded_kmeans.api.config import load_config
@@ -12,6 +12,7 @@ from coded_kmeans.cluster.certificates import CertificateAuthority
 from coded_kmeans.cluster.directory import create_host_endpoint
 from coded_kmeans.cluster.directory_writer import copy_public_file, get_addresses, update_config, write_member
 from coded_kmeans.cluster.etcd import MemberConfig
+from coded_kmeans.cluster.etcd_revocations import update_revocation_list
 from coded_kmeans.cluster.inventory import ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET, Host
 from coded_kmeans.service.configuration_file import RETIRED_FILE_NAME
 
@@ -26,7 +27,11 @@ def order_members(directory: Path, hosts: Sequence[Host], endpoints: Sequence[st
 
 
 def write_members(
-    directory: Path, hosts: Sequence[Host], issuer: CertificateAuthority | None, public_files: Sequence[Path]
+    directory: Path,
+    hosts: Sequence[Host],
+    issuer: CertificateAuthority | None,
+    public_files: Sequence[Path],
+    revocation_ids: Collection[str],
 ) -> set[Path]:
     """Make `hosts` the members, in this order. Return the bundles that have a coordinator, or have or had a member."""
     members, peers = (
@@ -47,6 +52,8 @@ def write_members(
         if index not in kept_indexes:
             shutil.rmtree(member.root / "metadata" / str(index), ignore_errors=True)
             write_member(directory, member, index, issuer, endpoints, peer_addresses)
+        # The new store has no revocations before its reconciliation.
+        update_revocation_list(load_config(member.root / f"metadata/{index}/config.toml", MemberConfig), revocation_ids)
         for path in public_files:
             copy_public_file(path, member.root)
     # Last, and the highest index at the very end: a repetition compares the inventory with that coordinator's file.

@@ -122,13 +122,13 @@ class ClusterFiles:
         paths = self.directory.glob(f"{'' if self.is_local else 'hosts/*/'}coordinators/{coordinator_index}/etcd.crt*")
         return [format_etcd_revocation_id(load_certificates(path)[0]) for path in sorted(paths)]
 
-    def update_members(self, roster: Roster) -> list[Path]:
+    def update_members(self, roster: Roster, revocation_ids: Collection[str] = ()) -> list[Path]:
         """Write the etcd members of `roster`. If they have changed, return the bundles that this affects."""
         if not (members := self.find_new_members(roster)):
             return []
         issuer = self.load_authority("etcd-ca") if self._has_keys else None
         public_files = self.directory / "ca.crt", self.profile.cluster
-        return sorted(write_members(self.directory, list(members.values()), issuer, public_files))
+        return sorted(write_members(self.directory, list(members.values()), issuer, public_files, revocation_ids))
 
     def commit_configuration(self, cluster: ClusterConfig) -> None:
         """The administrator's cluster file is written first. A repetition of the command continues from it."""

@@ -154,7 +154,7 @@ class Reconfiguration:
             else:
                 for bundle in self.files.update_processes(roster):
                     self.report(f"Copy {bundle} to its host, and start or restart it there")
-                if bundles := self.files.update_members(roster):
+                if bundles := self.files.update_members(roster, session.peer_certificates.list_revocation_ids()):
                     self.report(f"{MEMBER_INSTRUCTIONS} {', '.join(each.name for each in bundles)}")
                 successor = await self._wait_for_successor(cluster, first)
             if successor is None:
