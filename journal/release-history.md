@@ -60,7 +60,29 @@ Its final update took 0.32, 0.26 and 0.32 s before, and 0.25, 0.35 and 0.61 s af
 The totals of that pass are five times as wide per holder, so a batch of many holders is split sooner. Each part of the update reads them whole. With 1,024 clusters and 1,024 holders they have 40 MiB,
 and the predicted memory of a part exceeds the limit of a 512 MiB budget in a group without surplus answers.
 
+## Sums over clusters
+
+**Wrong guess** that the table's zeros meant that no row is determined. Its estimators look at one shift at a time. An independent review [added up clusters](bugs/sums-over-clusters-reveal-a-row.md).
+The changed rows are the edges of a graph on the released clusters, and a sum isolates each of its bridges. The history tests only the degree of each vertex.
+
+`python -m experiments.chain_sums` tries stricter rules in plaintext, each repeated until nothing fails. The cells have the determined rows, and the withheld centers of 800, in 5 chains of 2 holders.
+
+| Rule | Split components, identical rows | The same, 1 row added | 3 rows replaced | 5% replaced | On shares |
+|---|--:|--:|--:|--:|---|
+| None | 68, 5 | 76, 21 | 134, 39 | 81, 32 | |
+| **Single clusters** | 19, 364 | 34, 379 | 10, 431 | 1, 252 | Built |
+| Also pairs | 5, 514 | 7, 545 | 3, 520 | 0, 265 | 32 times the tests at 64 clusters, in each of up to k rounds |
+| Any sum | 0, 669 | 0, 612 | 0, 534 | 0, 255 | `2**k` tests, or the graph, which needs every row's earlier label |
+| All changed centers if one fails | 0, 715 | 0, 746 | 0, 672 | 0, 768 | One more sum |
+
+So even the rule that knows the graph leaves a small, static chain a sixth of its centers. Pairs cost the most and still leak. The last rule is cheap, and nothing was determined under it, though a bridge
+between two pairs passes it. But one small cluster with two changed rows would withhold every cluster below 4 million rows, 96% of the centers at 5% turnover, and the chain would stop converging. None was built.
+
 ## What remains
+
+An edit counts as two rows however small it is. A fingerprint of fewer bits would only move the boundary, and the sums do not show the size of each edit.
+
+A holder with a new name has no history. Testing every holder against each absent one's entries multiplies the cost by their number, and the workers cannot tell which of them is the same organization.
 
 Only the latest release is compared. Comparing all earlier ones would need a history per night, and a test for each. Jobs outside one chain share no state, and no index by which to match their clusters.
 [The threat model](../docs/threat-model.md#chains-of-warm-starts) lists these cases.

@@ -1,6 +1,6 @@
 # Two jobs over nearly the same rows reveal the rows in which they differ
 
-State: fixed for consecutive jobs of a chain, given up for other jobs. Harm: leak.
+State: [partly](sums-over-clusters-reveal-a-row.md) fixed for consecutive jobs of a chain, given up for other jobs. Harm: leak.
 
 - **Found by:** the analysis in [release-rule.md](../release-rule.md).
 - **Symptom:** If a cluster of n rows gains one, that row is `after + n * (after - before)`, to about n quantization steps.

@@ -1,6 +1,6 @@
 # Consecutive warm starts reveal a row that no holder has changed
 
-State: fixed. Harm: leak.
+State: fixed for the shift of each center; [sums over clusters](sums-over-clusters-reveal-a-row.md) remain. Harm: leak.
 
 - **Found by:** an independent, model-run test of privacy.
 - **Symptom:** From three warm starts over identical rows, a holder computed all 32 features of a foreign row to within 0.6%, where the lines of two centers' shifts meet.
