@@ -86,7 +86,7 @@ def test_spare_joins_during_a_job_and_replaces_a_member(tmp_path, monkeypatch):
         assert [each.index for each in cluster.launcher.get_processes()["coordinators"]] == [0]
         assert "no difference" in cluster.reconfigure("--workers", 4)
         status = cluster.admin.get_cluster_status()
-        assert (status.configuration_number, len(status.revocation_ids)) == (2, 2)
+        assert (status.configuration_number, len(status.revocation_ids)) == (3, 2)
         cluster.launcher.stop()
         shutil.rmtree(cluster.directory / "metadata/sqlite")
         cluster.start()
@@ -94,7 +94,7 @@ def test_spare_joins_during_a_job_and_replaces_a_member(tmp_path, monkeypatch):
         assert cluster.admin.get_cluster_status().groups == ((4, 1, 2, 3),)
         cluster.assert_result(job_id)
         entries = [each for each in cluster.admin.list_audit_entries() if each.action == "reconfigure"]
-        assert {each.details["configuration_number"] for each in entries} == {1, 2}
+        assert {each.details["configuration_number"] for each in entries} == {1, 2, 3}
 
 
 def test_waiting_bank_follows_a_change_of_the_groups_after_a_cancelled_job(tmp_path):
@@ -173,4 +173,28 @@ def test_retired_workers_delete_their_shares_also_after_a_return(tmp_path):
         cluster.launcher.start(detach=False)
         wait_until(lambda: [each.index for each in cluster.launcher.get_processes()["workers"]] == [2, 3, 4, 5])
         assert not list(directories[1].glob("data/*/*"))
+        cluster.assert_result(job_id)
+
+
+def test_retired_worker_without_a_key_stops_no_start_and_repeats_a_failed_deletion(tmp_path, caplog):
+    options = {"worker_count": 5, "group_size": 4, "privacy_threshold": 1, "fault_threshold": 1}
+    with RunningCluster(tmp_path, **options) as cluster:
+        job_id, directory = cluster.finish_job(cluster.create_job()), cluster.directory / "workers/0"
+        wait_until(lambda: list(directory.glob(f"data/{job_id}/labels-*")))
+        wait_until(lambda: try_replacement(cluster.admin, 0))
+        (directory / "data").rename(directory / "volume")
+        (directory / "data").write_text("This file cannot be opened as a directory.")
+        cluster.runner.run_command("cluster", "reconfigure", cluster.directory, "--workers", 4)
+        (directory / "identity.key").unlink()
+        for has_marker in (True, False):  # A host that is installed from its bundle has none.
+            if not has_marker:
+                (directory / "retired").unlink()
+            caplog.clear()
+            cluster.launcher.start(detach=False)
+            assert "retired worker 0 has not deleted its shares" in caplog.text
+            assert [each.index for each in cluster.launcher.get_processes()["workers"]] == [1, 2, 3, 4]
+        (directory / "data").unlink()
+        (directory / "volume").rename(directory / "data")
+        cluster.launcher.start(detach=False)
+        wait_until(lambda: not list(directory.glob("data/*/*")))
         cluster.assert_result(job_id)

@@ -234,7 +234,8 @@ def test_another_request_abandons_the_target(cluster):
 def test_local_cluster_retires_spares_before_members(tmp_path):
     options = {"worker_count": 9, "privacy_threshold": 1, "fault_threshold": 1, "group_size": 4, "holders": ["a"]}
     cluster = initialize_cluster(tmp_path, **options)
-    [smaller] = list_configurations(ChangeRequest(worker_count=8), cluster)
+    marked, smaller = list_configurations(ChangeRequest(worker_count=8), cluster)
+    assert (marked.leaving_workers, marked.retired_workers) == ((8,), ())
     assert (smaller.shape, smaller.retired_workers) == (cluster.shape, (8,))
     *_, final = list_configurations(ChangeRequest(worker_count=5, coordinator_count=2), smaller)
     assert (final.group_count, final.worker_indexes, final.coordinator_indexes) == (1, [*range(5)], [0, 1])

@@ -264,3 +264,41 @@ def test_leaving_workers_that_no_coordinator_reaches_delete_their_shares_or_are_
         warnings = [each for each in cluster.messages if "has not confirmed" in each]
         assert ["worker 0 at" in each and "Read-only" in each for each in warnings] == [True] * is_read_only
         history.check_jobs()
+
+
+def test_spares_whose_retirement_no_process_has_yet_get_no_position():
+    with start_reconfigurable_cluster(0, spare_count=2) as cluster:
+        (history := History(cluster, Random(0))).run_job()
+        with cluster.stop_machines(cluster.workers[6:]):
+            command = cluster.start_command(worker_count=6)
+            cluster.run_until(lambda: cluster.signed.retired_workers)
+            command.kill()
+        for index in (0, 1):
+            cluster.advance_time(20)
+            with pytest.raises(RefusedError, match=r"retires the spare workers \[6, 7\]"):
+                cluster.call("admin", "replace_worker", index)
+        complete_change(cluster, cluster.start_command(worker_count=6))
+        history.check_jobs()
+
+
+def test_leaving_spare_that_has_got_a_position_is_not_retired():
+    with start_reconfigurable_cluster(0, spare_count=1) as cluster:
+        (history := History(cluster, Random(0))).run_job()
+        cluster.signed = replace(cluster.signed.create_successor(leaving_workers=(6,)), signature="00")
+        cluster.call("admin", "replace_worker", 0)  # No process has that configuration yet.
+        complete_change(cluster, cluster.start_command(worker_count=6))
+        assert (cluster.signed.leaving_workers, cluster.signed.retired_workers) == ((), (0,))
+        history.check_jobs()
+
+
+def test_abandoned_retirement_releases_its_spare():
+    with start_reconfigurable_cluster(0, spare_count=1) as cluster:
+        command = cluster.start_command(worker_count=6)
+        cluster.run_until(lambda: cluster.signed.configuration_number)
+        command.kill()
+        cluster.deliver_configuration()
+        cluster.advance_time(10)
+        with pytest.raises(RefusedError, match="retires the spare workers"):
+            cluster.call("admin", "replace_worker", 0)
+        complete_change(cluster, cluster.start_command())
+        assert cluster.call("admin", "replace_worker", 0).worker_indexes == set(range(1, 7))

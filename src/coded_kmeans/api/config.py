@@ -28,6 +28,7 @@ RECONFIGURATION_FIELDS = (
     "shapes",
     "target_shape",
     "added_worker_count",
+    "leaving_workers",
     "retired_workers",
     "retired_coordinators",
     "signature",
@@ -84,6 +85,8 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
     """The shape that the retained results are being transferred to. No job is created or retried meanwhile."""
     added_worker_count: int = 0
     """The last entries of `worker_addresses` that `cluster init` did not write."""
+    leaving_workers: tuple[int, ...] = ()
+    """Those that a later configuration may retire. They replace no member."""
     retired_workers: tuple[int, ...] = ()
     retired_coordinators: tuple[int, ...] = ()
     """A retired process keeps its index and its entry in the addresses, which another process may use."""

@@ -1,12 +1,13 @@
 """Starts, inspects and stops the processes of a cluster directory on this machine."""
 
 import fcntl
+import logging
 import os
 import resource
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -20,7 +21,7 @@ from coded_kmeans.cluster.etcd import MemberConfig
 from coded_kmeans.cluster.etcd_supervisor import MemberSupervisor
 from coded_kmeans.cluster.process import LocalProcess, ProcessStatus
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
-from coded_kmeans.service.configuration_file import RETIRED_FILE_NAME
+from coded_kmeans.service.configuration_file import RETIRED_FILE_NAME, is_erased, mark_retired
 
 _CONFIG_TYPES: dict[str, type[WorkerConfig | CoordinatorConfig | MemberConfig]] = {
     "workers": WorkerConfig,
@@ -33,9 +34,12 @@ _START_TIMEOUT_SECONDS_PER_PROCESS = 2.0
 _TERMINATE_TIMEOUT_SECONDS = 5.0
 _KILL_TIMEOUT_SECONDS = 60.0
 _REAP_TIMEOUT_SECONDS = 3.0
+_ERASURE_TIMEOUT_SECONDS = 10.0
 _OPEN_FILE_LIMIT = 2**20
 _WATCHDOG_COMMAND = ("/bin/sh", "-c", "trap '' HUP INT TERM; read line; kill -s KILL 0")
 """Kills its own process group on a line of input or on end of file, which occurs however the launcher exits."""
+
+logger = logging.getLogger(__name__)
 
 
 class MemberStartError(CodedKMeansError):
@@ -91,18 +95,40 @@ class LocalCluster:
         to start, the others keep running. After MemberStartError, the caller should not stop them.
         The etcd members are repaired as by `repair_members`.
         """
-        check_stored_configurations(self.directory, skips_invalid_processes=True)
+        cluster = check_stored_configurations(self.directory, skips_invalid_processes=True)
         _raise_open_file_limit()
         with self._lock_cluster():
             process_group = None if detach else self._start_watchdog()
             supervisor = self._create_supervisor(process_group)
             supervisor.bootstrap_local_store()
+            self._erase_retired_workers(cluster.retired_workers, process_group)
             try:
                 self._start_processes(self._list_service_commands(), process_group)
             except (CodedKMeansError, OSError):
                 supervisor.run_members(should_compare_contents)  # A failed worker must not keep a member stopped.
                 raise
             _raise_member_errors(supervisor.run_members(should_compare_contents))
+
+    def _erase_retired_workers(self, retired_indexes: Collection[int], process_group: int | None) -> None:
+        """Run each retired worker that may have shares. A failure only logs a warning, and the next start retries."""
+        workers = self._load_all_processes("workers")
+        retired = [each for each in workers if each.index in retired_indexes or _is_retired(each)]
+        pending = [each for each in retired if not (is_erased(each.directory) or each.is_alive())]
+        for process in pending:
+            mark_retired(process.directory, has_shares=True)
+            with suppress(OSError):
+                command = process.build_module_command("coded_kmeans.worker")
+                self._children.processes.append(process.spawn(command, process_group))
+        _wait_until(lambda: not any(each.is_alive() for each in pending), _ERASURE_TIMEOUT_SECONDS)
+        used_directories = {each.data_directory for each in workers if each not in retired}
+        for process in pending:
+            if (
+                process.data_directory in used_directories and not process.is_alive()
+            ):  # No worker starts on the objects of another.
+                mark_retired(process.directory)
+            elif not is_erased(process.directory):
+                message = "retired worker %d has not deleted its shares (see %s); repeat `cluster up`, or erase %s"
+                logger.warning(message, process.index, process.log_path, process.data_directory)
 
     def _list_service_commands(self) -> dict[LocalProcess, list[str]]:
         return {
@@ -159,6 +185,9 @@ class LocalCluster:
         return {kind: [process.get_status() for process in self._load_processes(kind)] for kind in _CONFIG_TYPES}
 
     def _load_processes(self, kind: str) -> list[LocalProcess]:
+        return [each for each in self._load_all_processes(kind) if not _is_retired(each) or each.is_alive()]
+
+    def _load_all_processes(self, kind: str) -> list[LocalProcess]:
         processes = []
         for path in (self.directory / kind).glob("*/config.toml"):
             try:
@@ -170,7 +199,6 @@ class LocalCluster:
                 continue
             data_directory = config.data_directory.resolve()
             processes.append(LocalProcess(path.parent, config.index, config.listen_address, data_directory))
-        processes = [each for each in processes if not _is_retired(each) or each.is_alive()]
         return sorted(processes, key=lambda process: process.index)
 
     @contextmanager

@@ -120,10 +120,16 @@ def list_active_configs(kind_directory: Path, retired_indexes: Collection[int]) 
     return sorted(path for path in paths if not path.with_name(RETIRED_FILE_NAME).exists())
 
 
-def mark_retired(process_directory: Path) -> None:
-    """Keep `cluster up` from starting the process again. A worker must first have run to delete its shares."""
+def mark_retired(process_directory: Path, has_shares: bool = False) -> None:
+    """Keep `cluster up` from starting the process again, except to delete the shares that it may still have."""
     with contextlib.suppress(OSError):
-        write_file(process_directory / RETIRED_FILE_NAME, b"")
+        write_file(process_directory / RETIRED_FILE_NAME, b"shares may remain\n" if has_shares else b"")
+
+
+def is_erased(process_directory: Path) -> bool:
+    """Return whether the process is marked as retired, and has no share left to delete."""
+    path = process_directory / RETIRED_FILE_NAME
+    return path.exists() and not path.stat().st_size
 
 
 def write_configuration_file(path: Path, index: int, configuration: Configuration, signed: bytes = b"") -> None:

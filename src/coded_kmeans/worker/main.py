@@ -53,6 +53,18 @@ def run_worker(config_path: Path) -> None:
         get_reserve_fraction,
         lambda: check_mount_point(config.data_directory, mount_state_path),
     )
+
+    def erase_objects() -> None:
+        try:
+            objects.erase_objects()
+        except OSError:
+            mark_retired(config_path.parent, has_shares=True)
+            raise
+        mark_retired(config_path.parent)
+
+    if config.index in cluster.retired_workers:  # It may have no key, and a later worker may have its port.
+        erase_objects()
+        return
     has_jobs, minimum_group_size = False, 0
     if files.is_stored:
         files.write_missing_files()
@@ -106,12 +118,6 @@ def run_worker(config_path: Path) -> None:
         async with start_monitoring(config, network, worker):
             heap_task = manage_heap(worker.get_sent_bytes, budget_bytes, worker.get_engine_resident_bytes)
             await asyncio.gather(heap_task, guard.run_service(worker.serve(config.listen_address)))
-
-    def erase_objects() -> None:
-        try:
-            objects.erase_objects()
-        finally:  # The host's other processes must start even if this disk stays read-only.
-            mark_retired(config_path.parent)
 
     retirement = WorkerRetirement(identity, current, lambda: asyncio.to_thread(erase_objects))
     run_service(f"worker {config.index}", lambda: retirement.run_worker(serve, network, config.listen_address))

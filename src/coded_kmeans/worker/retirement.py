@@ -40,7 +40,6 @@ class WorkerRetirement:
 
     async def run_worker(self, serve: Callable[[], Coroutine[Any, Any, None]], network: Network, address: str) -> None:
         """Run `serve` until the worker is retired. `address` is the one on which it listens."""
-        was_retired = is_retired(self._identity, self._current.cluster)
         if not await serve_until_retired(self._identity, self._current, serve):
             return
         try:
@@ -49,8 +48,7 @@ class WorkerRetirement:
             logger.error("cannot delete the shares, so erase the data directory: %s", error)
             self._error = str(error.strerror)
         self._has_ended = True
-        if not was_retired:  # Otherwise no command waits, and a later worker of this host may have the port.
-            await self._answer_administrator(network, address)
+        await self._answer_administrator(network, address)
 
     async def _answer_administrator(self, network: Network, address: str) -> None:
         """Return once it has closed a connection after its answer, or after RETIREMENT_TIMEOUT_SECONDS."""

@@ -158,4 +158,6 @@ def describe_change(cluster: ClusterConfig, plan: ChangePlan) -> list[tuple[str,
         rows.append(("retained results", "are transferred to fresh sharings, once no job is open or running"))
     elif cluster.target_shape:
         rows.append(("groups", "stay, and the unfinished change of them is abandoned"))
+    if staying_workers := sorted(set(cluster.leaving_workers).difference(plan.leaving_workers)):
+        rows.append((f"workers {staying_workers}", "stay, and their unfinished retirement is abandoned"))
     return rows

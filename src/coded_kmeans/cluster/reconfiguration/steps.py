@@ -5,13 +5,19 @@
 | Added processes and new addresses | At once, by `procedure.py` |
 | A target shape | Its new members run, and no job is open, running or restartable |
 | That shape in effect | Its groups hold every result, every record and the audit log |
+| Leaving workers | With the two above, or else as the next |
 | Retired processes | The new shares are durable, the old ones are deleted, and a coordinator runs |
 
 All but the first also need the previous configuration on a quorum of each group.
+
+A retired worker erases its shares, and a signature cannot be taken back. So a worker is retired only if the status
+shows it without a position under a configuration in which it is leaving, and so cannot get one.
 """
 
 from collections.abc import Collection, Sequence
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.messages import Groups
@@ -22,7 +28,7 @@ from coded_kmeans.cluster.reconfiguration.plan import ChangePlan, ChangeRequest,
 from coded_kmeans.errors import InvalidInputError
 
 LISTED_NAME_COUNT = 5
-MAXIMUM_STEP_COUNT = 5
+MAXIMUM_STEP_COUNT = 6
 """The rows of the table above, and the abandonment of an earlier target."""
 
 
@@ -95,15 +101,19 @@ def _wait_for_coordinator(
 
 def find_successor(cluster: ClusterConfig, plan: ChangePlan) -> ClusterConfig | None:
     """Return the configuration that follows `cluster` once nothing is left to wait for, or None if there is none."""
+    marked = replace(cluster, leaving_workers=plan.leaving_workers)
     if cluster.target_shape:
         is_kept = cluster.target_shape == plan.target
-        return cluster.apply_target() if is_kept else cluster.create_successor(target_shape=None)
+        return marked.apply_target() if is_kept else marked.create_successor(target_shape=None)
     if plan.target:
-        return cluster.set_target(plan.target)
+        return marked.set_target(plan.target)
+    if marked != cluster:
+        return marked.create_successor()
     if not (plan.leaving_workers or plan.leaving_coordinators):
         return None
     return cluster.create_successor(
         sites=plan.roster.inventory.list_sites() if plan.roster.inventory else cluster.sites,
+        leaving_workers=(),
         retired_workers=tuple(sorted((*cluster.retired_workers, *plan.leaving_workers))),
         retired_coordinators=tuple(sorted((*cluster.retired_coordinators, *plan.leaving_coordinators))),
     )

@@ -78,13 +78,14 @@ def _list_usable_spares(context: Context, placement: Placement, worker_index: in
     Of those, the first is from the site with the fewest members in the group of `worker_index`.
     A spare that holds shares had a position under a placement that was lost with the metadata.
     One on the host of `worker_index` is omitted, because that host is lost or no longer trusted.
-    So is one that was excluded as a member of earlier groups.
+    So is one that was excluded as a member of earlier groups, and one whose retirement may be signed already.
     """
     registry, jobs = context.registry, context.view.jobs.values()
     spares = [
         index
         for index in registry.get_responsive_workers(list_other_host_spares(placement, context.cluster, worker_index))
         if index not in context.suspects.excluded_workers
+        and index not in context.cluster.leaving_workers
         and all(registry.links[index].objects.isdisjoint(progress.live_objects) for progress in jobs)
     ]
     heartbeats = {index: registry.links[index].heartbeat for index in spares}
@@ -175,6 +176,11 @@ async def _write_replacement(
             )
         check_not_isolated(context)
         if not (spares := _list_usable_spares(context, placement, worker_index)):
+            if leaving_spares := sorted(set(placement.spare_workers).intersection(context.cluster.leaving_workers)):
+                raise RefusedError(
+                    f"no other spare is usable, and an unfinished change retires the spare workers {leaving_spares}; "
+                    "finish or abandon it with `cluster reconfigure`"
+                )
             _check_spares_are_reachable(context, placement)
             raise RefusedError(
                 f"no spare worker is responsive, not excluded, free of the shares of current jobs and on another host; "
