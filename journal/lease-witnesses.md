@@ -19,7 +19,7 @@ Each second, a coordinator that holds a lease sends a `KeepAlive` to the workers
 The lease of a coordinator without a record is taken only if at most S members of each group name it. These messages share the queues too, but they are one-way, need no
 majority and no leader, and any S + 1 connections suffice. Safety still comes only from the lease's revision.
 
-An owner that reaches its workers but not the store must lose its leases. It stops sending once no renewal has been answered for 40 s. I first chose 20 s, which the measured gaps almost reached.
+An owner that reaches its workers but not the store must lose its leases. It stops sending once no renewal has [succeeded](bugs/slow-store-link-prevents-failover.md) for 40 s. I first chose 20 s, which the measured gaps almost reached.
 
 ## Cost
 

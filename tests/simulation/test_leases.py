@@ -179,3 +179,22 @@ def test_delayed_write_does_not_restore_an_earlier_coordinator_record(monkeypatc
         cluster.coordinators[0].loop.create_task(write(*writes[0]))
         cluster.advance_time(5)
         assert context.view.coordinators[0].disconnected_workers == ()
+
+
+def test_standby_takes_over_from_an_owner_whose_renewals_are_all_too_late(monkeypatch, batch_attempt_ids):
+    async def execute_slowly(store, operation, *arguments, execute=SimulatedStore._execute):
+        await asyncio.sleep(delay_seconds := 2.25 * (store._loop in slow_loops))
+        result = await execute(store, operation, *arguments)
+        await asyncio.sleep(delay_seconds)
+        return result
+
+    slow_loops = []
+    monkeypatch.setattr(SimulatedStore, "_execute", execute_slowly)
+    with start_recovery_cluster(coordinator_count=2) as cluster:
+        job_id, _ = start_batch(cluster, batch_attempt_ids)
+        assert cluster.read_record(f"{LEASE_PREFIX}group/0", int) == 0
+        slow_loops.append(cluster.coordinators[0].loop)
+        cluster.advance_time(55)
+        assert cluster.read_record(f"{LEASE_PREFIX}group/0", int) == 1
+        slow_loops.clear()
+        cluster.assert_result(job_id, "a")

@@ -25,7 +25,7 @@ RENEWAL_SECONDS = 1.0
 GRACE_SECONDS = 3 * RENEWAL_SECONDS
 """After its own record has expired, a coordinator takes no lease for this long: the owner may have stalled too."""
 STORE_TIMEOUT_SECONDS = 40.0
-"""An owner whose store has answered no renewal for this long sends no KeepAlive. Full uplinks caused gaps of 18 s."""
+"""An owner without a successful renewal for this long sends no KeepAlive. Full uplinks caused gaps of 18 s."""
 WITNESS_SECONDS = 3.0 * LEASE_SECONDS
 """A worker's latest report of a KeepAlive counts for this long, because its next one may be queued too."""
 SKEW_PREFIX = "skew/"
@@ -75,13 +75,15 @@ class LeaseKeeper:
 
     async def renew_lease(self) -> None:
         store = self._context.catalog.store
-        if self._lease is not None and not await store.renew_lease(self._lease):
+        if self._lease is None:
+            self._lease, self._published = await store.grant_lease(LEASE_SECONDS), None
+            self._renewed_at = self._loop.time()
+        elif await store.renew_lease(self._lease):
+            self._renewed_at = self._loop.time()
+        else:
             logger.warning("the coordinator's lease has expired")
             self._lease, self._published = await store.grant_lease(LEASE_SECONDS), None
             self._grace_deadline = self._loop.time() + GRACE_SECONDS
-        if self._lease is None:
-            self._lease, self._published = await store.grant_lease(LEASE_SECONDS), None
-        self._renewed_at = self._loop.time()
         self._context.view.invalidate()
 
     def _send_keep_alives(self) -> None:
