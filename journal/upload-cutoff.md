@@ -29,9 +29,9 @@ commit, and the holder cannot choose between encodings after the cutoff.
 ## Cost and limits
 
 - A complete upload whose client has ended delays the seal by 60 s. Without such an upload, the closing takes one more read of the store.
-- While an upload is `storing`, the closing waits for Q inventories of its groups, and for up to 4 s after a coordinator's start.
+- While an upload is `storing`, the closing waits for Q inventories of its groups, and for up to 4 s after a coordinator's start. It also [waits for a member whose report could complete an upload](bugs/closing-ignores-delayed-inventories.md).
 - A coordinator keeps one time for each staged share of each worker.
 - A share counts as late if its worker and the closing coordinator have both restarted since it was stored, or if that coordinator never saw the worker.
   That matters only if fewer than Q other workers stored it in time, and the commit is late too.
-- A loss of the store between the closing and the commit loses the recorded ids. No response has shown that upload as `validating`.
+- A loss of the store before both the closing and the commit [loses the upload's record](bugs/store-loss-drops-uncommitted-upload.md). No response has shown that upload as `validating`.
 - A seal request still ends every `storing` upload. It has no announced time that a holder could rely on.

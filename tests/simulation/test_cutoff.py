@@ -8,6 +8,8 @@ import pytest
 
 from coded_kmeans.client.transfer.share_writer import ShareWriter
 from coded_kmeans.coordinator.handlers.uploads import UploadService
+from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
+from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Generation
 from coded_kmeans.errors import RefusedError
 from tests.simulation.recovery import ROWS, start_recovery_cluster
 
@@ -135,3 +137,94 @@ def test_cancellation_after_the_cutoff_keeps_a_complete_upload_for_the_retry():
         cluster.advance_time(5)
         cluster.call("admin", "retry_job", job_id)
         cluster.assert_result(job_id, "ab")
+
+
+@pytest.mark.parametrize("delay_seconds", [2, 20], ids=["responsive", "silent"])
+def test_closing_waits_for_the_delayed_report_that_completes_an_upload(delay_seconds):
+    """Worker 0 never gets its share, and worker 1 reports its own after the cutoff."""
+    with start_recovery_cluster() as cluster:
+        job_id, cutoff_time = create_job(cluster)
+        advance_to(cluster, cutoff_time - 1)
+        with cluster.block_links([cluster.client_machines["b"]], cluster.workers[:1]), delay_commits():
+            with cluster.block_links(cluster.workers[1:2], cluster.coordinators):
+                start_upload(cluster, job_id)
+                cluster.advance_time(delay_seconds)
+            cluster.advance_time(2)
+        cluster.assert_result(job_id, "ab")
+
+
+@pytest.mark.parametrize(("blocked_count", "limit_seconds"), [(1, 63), (2, 3)], ids=["decisive", "irrelevant"])
+def test_paused_worker_delays_the_closing_only_if_its_share_decides(blocked_count, limit_seconds):
+    with start_recovery_cluster() as cluster:
+        job_id, cutoff_time = create_job(cluster)
+        cluster.workers[-1].loop.pause()
+        with cluster.block_links([cluster.client_machines["b"]], cluster.workers[:blocked_count]):
+            start_upload(cluster, job_id)
+            advance_to(cluster, cutoff_time + limit_seconds)
+        assert cluster.read_job(job_id).sealed_at
+        cluster.assert_result(job_id, "a")
+
+
+@pytest.mark.parametrize("store", ["empty", "before the commit"])
+def test_committed_upload_needs_no_second_commit_after_a_loss_of_the_store(store):
+    """The workers have copies of both of its states."""
+    with start_recovery_cluster() as cluster, mock.patch.object(GroupDriver, "_can_start") as can_start:
+        job_id, cutoff_time = create_job(cluster)
+        can_start.return_value = False
+        with delay_commits():
+            upload = start_upload(cluster, job_id)
+            advance_to(cluster, cutoff_time + 2)
+            saved = cluster.empty_store if store == "empty" else cluster.save_store()
+        cluster.advance_time(2)
+        assert [each.state for each in cluster.get_status(job_id).unfinished_uploads] == ["validating"]
+        upload.cancel()
+        cluster.restart_coordinators(saved)
+        can_start.return_value = True
+        cluster.assert_result(job_id, "ab")
+
+
+def test_interrupted_complete_uploads_expire_together():
+    with start_recovery_cluster() as cluster:
+        job_id, cutoff_time = create_job(cluster)
+        with delay_commits():
+            uploads = [start_upload(cluster, job_id, holder) for holder in "bc"]
+            advance_to(cluster, cutoff_time + 2)
+            for upload in uploads:
+                upload.cancel()
+        assert cluster.get_status(job_id).reason.endswith("holders await their commits, and otherwise expire: b, c")
+        advance_to(cluster, cutoff_time + 65)
+        assert cluster.read_job(job_id).sealed_at
+        cluster.assert_result(job_id, "a")
+
+
+def test_expired_upload_does_not_return_from_its_copies():
+    with start_recovery_cluster() as cluster:
+        job_id, cutoff_time = create_job(cluster, required_holders=["b"])
+        with delay_commits():
+            upload = start_upload(cluster, job_id)
+            advance_to(cluster, cutoff_time + 2)
+            upload.cancel()
+        generation = cluster.read_record(GENERATION_KEY, Generation)
+        assert cluster.count_copies("/staging-")
+        advance_to(cluster, cutoff_time + 70)
+        assert (cluster.get_status(job_id).state, cluster.count_copies("/staging-")) == ("failed", 0)
+        assert cluster.read_record(GENERATION_KEY, Generation).generation_id == generation.generation_id
+        cluster.finish_job(job_id, "a", without=["b"])
+
+
+@pytest.mark.parametrize("store", ["empty", "before the closing"])
+@pytest.mark.parametrize(("is_committed", "holders"), [(True, "ab"), (False, "a")])
+def test_upload_that_was_complete_at_the_cutoff_survives_a_loss_of_the_store(store, is_committed, holders):
+    with start_recovery_cluster() as cluster:
+        job_id, cutoff_time = create_job(cluster)
+        with delay_commits():
+            upload = start_upload(cluster, job_id)
+            advance_to(cluster, cutoff_time - 1)
+            saved = cluster.empty_store if store == "empty" else cluster.save_store()
+            advance_to(cluster, cutoff_time + 2)
+            with cluster.stop_machines(cluster.workers):  # The times of their shares are then lost too.
+                cluster.restart_coordinators(saved)
+            if not is_committed:
+                upload.cancel()
+            cluster.advance_time(5)
+        cluster.assert_result(job_id, holders)

@@ -121,5 +121,8 @@ def describe_job_condition(context: Context, progress: JobProgress, peer: Identi
         return losses
     if progress.job.is_closed and (count := len(progress.awaited_stagings)):
         reason = f"the job takes no more uploads, and starts when the validation of {count} uploads has ended"
+        if holders := sorted({each.holder for each in progress.awaited_stagings if each.state == "storing"}):
+            names = ", ".join(holders[:LISTED_LOSS_COUNT])
+            reason += f"; complete uploads of these holders await their commits, and otherwise expire: {names}"
         return reason + _describe_blocked_uploads(context, progress, peer)
     return None

@@ -4,6 +4,7 @@ Every coordinator runs them. Each write is conditional, so only the expiry of an
 """
 
 import asyncio
+import itertools
 import logging
 from collections import Counter
 
@@ -21,7 +22,14 @@ from coded_kmeans.coordinator.maintenance.validation import acknowledge_uploads
 from coded_kmeans.coordinator.reconfiguration.publication import has_current_shape
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state import lifecycle
-from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, LEASE_PREFIX, BatchCopy, TaskResult, format_copy_key
+from coded_kmeans.coordinator.state.catalog import (
+    JOB_PREFIX,
+    LEASE_PREFIX,
+    TRANSACTION_SIZE,
+    BatchCopy,
+    TaskResult,
+    format_copy_key,
+)
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
 from coded_kmeans.coordinator.state.inventory_cache import InventoryCache, list_incomplete_objects
 from coded_kmeans.coordinator.state.progress import JobProgress
@@ -34,7 +42,7 @@ IDLE_TIMEOUT_SECONDS = 3600.0
 BLOCKED_TIMEOUT_SECONDS = 600.0
 """The total time for which a closed job waits for disks to return, once its workers report a segment as lost."""
 COMMIT_TIMEOUT_SECONDS = 60.0
-"""A closed job waits this long after its latest change for the commit of an upload that was complete at the cutoff."""
+"""A closed job waits this long after any other commit for that of an upload that was complete at the cutoff."""
 
 logger = logging.getLogger(__name__)
 
@@ -112,7 +120,9 @@ class JobMaintenance:
                     continue
                 fence, count = {LEASE_PREFIX + resource: lease.revision}, object_counts[staging.staging_id]
                 if job.is_closed:  # A commit may be queued behind those of other uploads.
-                    count = progress.revision if staging.state == "storing" else -1
+                    count = (
+                        len(progress.manifests) + len(progress.complete_stagings) if staging.state == "storing" else -1
+                    )
                 previous_count, seconds = self._idle_timers.get(staging.staging_id, (None, 0.0))
                 if is_upload_dispensable(context, progress, staging):
                     expired.append((progress, staging, fence))
@@ -124,11 +134,13 @@ class JobMaintenance:
                         expired.append((progress, staging, fence))
                 timers[staging.staging_id] = count, seconds
         self._idle_timers = timers
-        for progress, staging, fence in expired:
-            if await lifecycle.end_stagings(
-                context, progress, progress.job, [staging], discard_staging(staging), fence
-            ):
-                logger.info("job %s: an unfinished upload of holder %s expired", progress.job.job_id, staging.holder)
+        for _, entries in itertools.groupby(expired, key=lambda entry: entry[0].job.job_id):
+            [progress, *_], stagings, fences = zip(*itertools.islice(entries, TRANSACTION_SIZE // 2), strict=True)
+            records = {key: value for each in stagings for key, value in discard_staging(each).items()}
+            fence = {key: revision for each in fences for key, revision in each.items()}
+            if await lifecycle.end_stagings(context, progress, progress.job, stagings, records, fence):
+                for each in stagings:
+                    logger.info("job %s: an unfinished upload of holder %s expired", progress.job.job_id, each.holder)
 
     def _get_timeout_seconds(self, progress: JobProgress, staging: Staging, changed_groups: set[int]) -> float:
         """`changed_groups` have just had a replacement. That worker's disk never returns."""

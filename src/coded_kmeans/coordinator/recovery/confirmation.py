@@ -212,7 +212,7 @@ class Confirmation:
     def _list_uncopied_stagings(self, progress: JobProgress) -> list[Staging]:
         """Return the complete uploads that a loss of the store could remove. A closing is shown only with them."""
         job, stagings = progress.job, []
-        for staging in progress.validating_stagings:
+        for staging in progress.awaited_stagings:
             version = RecordVersion(staging.format_record_name(), "")
             if self._publisher.count_copies(job.job_id, {version: staging}) < self._context.read_quorum:
                 stagings.append(staging)

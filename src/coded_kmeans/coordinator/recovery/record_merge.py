@@ -201,7 +201,7 @@ class JobMerge:
         copied_ids, selected_ids = {each.staging_id for each in copies}, set()
         stored = [each for each in stored if each.state != "discarded"]
         stored = [each for each in stored if each.state != "storing" or each.staging_id not in copied_ids]
-        for staging in sorted(stored + copies, key=lambda each: -count_shares(each)):
+        for staging in sorted(stored + copies, key=lambda each: (-count_shares(each), each.state == "storing")):
             if writes.get(staging.format_key()) or staging.upload_id in ended_ids:
                 continue
             # A snapshot can have a complete upload whose shares and record its verdict has deleted since.

@@ -70,7 +70,7 @@ def compute_version_id(version: RecordVersion) -> str:
 
 def _list_copied_stagings(progress: JobProgress) -> list[Staging]:
     """Return the complete uploads. A seal may prevent their holders from repeating them after a recovery."""
-    return [staging for staging in progress.retained_stagings if staging.state == "validating"]
+    return [staging for staging in progress.retained_stagings if staging.is_complete]
 
 
 def _list_job_records(progress: JobProgress) -> ExpectedRecords:
@@ -209,7 +209,11 @@ class RecordTable:
             upload_id, staging_id, _ = suffix.split("-")
             if job.sealed_at is not None or upload_id in progress.manifest_digests:
                 return "superseded"
-            is_stored = any(each.staging_id == staging_id and each.state != "storing" for each in progress.stagings)
+            is_stored = any(
+                each.state != "storing" or (each.is_complete and each.format_record_name() == version.name)
+                for each in progress.stagings
+                if each.staging_id == staging_id
+            )
             return "superseded" if is_stored else "missing"
         if suffix in progress.manifest_digests:
             return "superseded" if progress.manifest_digests[suffix] in (None, version.digest) else "conflicting"

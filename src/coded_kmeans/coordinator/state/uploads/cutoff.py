@@ -5,7 +5,7 @@ The workers report when they stored each staged object, so the result depends on
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -14,6 +14,9 @@ from coded_kmeans.api.records import JobRecord
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.errors import UnavailableError
+
+INVENTORY_TIMEOUT_SECONDS = 60.0
+"""How long after the cutoff a silent worker is awaited, if its shares decide whether an upload was complete."""
 
 
 def _find_quorum_time(context: Context, group_index: int, name: str) -> float:
@@ -33,27 +36,57 @@ def _check_inventories(context: Context, stagings: Iterable[Staging]) -> None:
             )
 
 
+def _list_unreported_members(context: Context, group_index: int, deadline: float) -> list[int]:
+    """Return those whose report of a share from before `deadline` may still arrive. A later heartbeat follows it."""
+    registry, members = context.registry, context.get_members(group_index)
+    if asyncio.get_running_loop().time() > max(deadline, registry.started_at) + INVENTORY_TIMEOUT_SECONDS:
+        members = tuple(registry.get_responsive_workers(members))
+    return [
+        index
+        for index in members
+        if not (link := registry.links.get(index)) or link.heartbeat.monotonic_time + link.minimum_lag < deadline
+    ]
+
+
+def _may_have_quorum(
+    context: Context, group_index: int, names: Sequence[str], deadline: float, unreported: Sequence[int]
+) -> bool:
+    """Return whether Q members had one of the encodings `names`, or an unknown one, if all of `unreported` had it."""
+    members, get_time = set(context.get_members(group_index)).difference(unreported), context.registry.get_store_time
+    count = max((sum(get_time(index, name) < deadline for index in members) for name in names), default=0)
+    return count + len(unreported) >= context.cluster.group.quorum
+
+
 def list_timely_stagings(context: Context, job: JobRecord, stagings: Iterable[Staging]) -> list[Staging]:
     """Return the storing `stagings` whose segments Q workers each had stored at the cutoff, with those encoding ids.
 
-    Of several such encodings of a segment, the latest one counts.
+    Of several such encodings of a segment, the latest one counts. Raise UnavailableError while that is undecided.
     """
     assert job.cutoff is not None
-    stagings = [each for each in stagings if each.state == "storing"]
+    stagings = [each for each in stagings if each.state == "storing" and not each.is_complete]
     _check_inventories(context, stagings)
     deadline = asyncio.get_running_loop().time() - (context.get_time() - job.cutoff)
     layout, timely_stagings = job.get_layout(context.cluster), []
     names_by_prefix: defaultdict[str, list[str]] = defaultdict(list)
     for name in context.registry.staged_names:
         names_by_prefix[name.removesuffix(parse_encoding_id(name))].append(name)
+    unreported = [_list_unreported_members(context, index, deadline) for index in range(context.cluster.group_count)]
     for staging in stagings:
-        encoding_ids = []
+        encoding_ids, awaited_workers = [], set[int]()
         for index, (group_index, _) in enumerate(staging.segments):
             names = names_by_prefix[staging.format_staged_name(layout, index, encoding_id="")]
             times = {name: time for name in names if (time := _find_quorum_time(context, group_index, name)) < deadline}
-            if not times:
+            if times:
+                encoding_ids.append(parse_encoding_id(max(times, key=times.__getitem__)))
+            elif _may_have_quorum(context, group_index, names, deadline, unreported[group_index]):
+                awaited_workers.update(unreported[group_index])
+            else:
                 break
-            encoding_ids.append(parse_encoding_id(max(times, key=times.__getitem__)))
         else:
+            if awaited_workers:
+                raise UnavailableError(
+                    f"the cutoff has passed, and workers {sorted(awaited_workers)} have not reported yet whether an "
+                    "upload was complete"
+                )
             timely_stagings.append(replace(staging, encoding_ids=tuple(encoding_ids)))
     return timely_stagings

@@ -67,8 +67,9 @@ class Staging(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         return format_data_prefix(self.upload.job_id, "staging/") + self.staging_id
 
     def format_record_name(self) -> str:
-        """Return the name of the workers' copy. It changes when segments are stored again."""
-        suffix = f"{self.upload_id}-{self.staging_id}-{compute_token(*self.encoding_ids)}"
+        """Return the name of the workers' copy. It changes with the commit, and when segments are stored again."""
+        token = compute_token() if self.state == "storing" else compute_token(*self.encoding_ids)
+        suffix = f"{self.upload_id}-{self.staging_id}-{token}"
         return format_object_name(self.upload.job_id, "staging", suffix)
 
     def format_segment_key(self, index: int) -> str:
@@ -100,8 +101,8 @@ def parse_staging_id(name: str) -> str:
 
 
 def discard_staging(staging: Staging, rejection: str | None = None) -> dict[str, object | None]:
-    """Return the write that ends `staging` without a manifest."""
-    if staging.state == "storing":
+    """Return the write that ends `staging` without a manifest. A complete one has copies, so it needs a tombstone."""
+    if not staging.is_complete:
         return {staging.format_key(): None}
     discarded = msgspec.structs.replace(staging, state="discarded", segments=(), validations=(), rejection=rejection)
     return {staging.format_key(): discarded}
