@@ -154,6 +154,7 @@ def test_imports_nothing_from_the_coded_path():
         "lloyd",
         "lloyd.parameters",
         "lloyd.reference",
+        "lloyd.reference_history",
         "lloyd.seeding",
         "lloyd.seeding.plan",
         "lloyd.seeding.reference",

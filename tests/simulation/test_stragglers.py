@@ -207,7 +207,7 @@ def test_tasks_that_wait_for_their_inputs_do_not_delay_the_next_batch(monkeypatc
         job = mock.Mock(ready_tasks=ready_tasks, early_batches=[], speculative_tasks=[], job=mock.Mock(warm_start=None))
         context = mock.Mock(stalls={}, **{"view.jobs": {"0": job}, "view.coordinators": {}})
         context.cluster.batch_budget_bytes = context.cluster.worker_memory_budget_bytes = 2**30
-        context.count_lanes.return_value = 0
+        context.count_lanes.return_value, context.list_usable_workers.return_value = 0, range(4)
         context.get_budgeted_cluster.return_value = context.cluster
         driver = group_driver.GroupDriver(context, 0, {"lease": 1})
         driver._tasks = asyncio.get_running_loop()

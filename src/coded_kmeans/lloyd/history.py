@@ -7,17 +7,16 @@ All of this stays shared (leak).
 """
 
 import functools
-import hashlib
 from collections.abc import Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
 from coded_kmeans.circuits.library import build_first_nonzero_circuit
 from coded_kmeans.fields.field import Array
-from coded_kmeans.fields.prime import PRIME_BITS, PRIME_FIELD
+from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.parameters import POWER_SUM_COUNT, JobParameters
 from coded_kmeans.lloyd.products import multiply_matrices
+from coded_kmeans.lloyd.reference_history import generate_fingerprint_coefficients
 from coded_kmeans.lloyd.seeding.comparison import convert_bits, decompose_words, find_positive
 from coded_kmeans.lloyd.seeding.plan import COMPARABLE_BITS
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
@@ -27,14 +26,6 @@ from coded_kmeans.mpc.primitives.sources import generate_constants, sample_chall
 from coded_kmeans.mpc.runtime.program import Sharing, concatenate, rearrange
 
 STAGE = "history"
-
-
-def generate_fingerprint_coefficients(parameters: JobParameters) -> NDArray[np.uint64]:
-    """Return coefficients[1, feature]. They are the same in all jobs of a chain, and keep a fingerprint below 2**60."""
-    feature_count = parameters.feature_count
-    bit_count = PRIME_BITS - 1 - parameters.precision_bits - (feature_count - 1).bit_length()
-    words = np.frombuffer(hashlib.shake_128(b"release history").digest(8 * feature_count), "<u8")
-    return np.asarray(words[None] >> np.uint64(64 - bit_count))
 
 
 def _reshare_factors(products: Sharing) -> Sharing:

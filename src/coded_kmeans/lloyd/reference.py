@@ -17,14 +17,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coded_kmeans.errors import InvalidInputError
-from coded_kmeans.lloyd.history import generate_fingerprint_coefficients
 from coded_kmeans.lloyd.parameters import (
     DEFAULT_MINIMUM_RELEASE_SIZE,
     POWER_SUM_COUNT,
     RELEASE_MARGIN_BITS,
     JobParameters,
 )
-from coded_kmeans.lloyd.reference_history import ReleaseHistory, sum_powers
+from coded_kmeans.lloyd.reference_history import ReleaseHistory, generate_fingerprint_coefficients, sum_powers
 from coded_kmeans.lloyd.seeding.reference import (
     Upload,
     choose_centers,

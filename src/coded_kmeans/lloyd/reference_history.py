@@ -1,16 +1,25 @@
 """The release history of `Reference`, in plaintext. `history.py` defines it."""
 
+import hashlib
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.lloyd.parameters import POWER_SUM_COUNT
+from coded_kmeans.lloyd.parameters import POWER_SUM_COUNT, JobParameters
 
 MODULUS = 2**61 - 1
 LOW_BITS = 31
 LOW_MASK = 2**LOW_BITS - 1
+
+
+def generate_fingerprint_coefficients(parameters: JobParameters) -> NDArray[np.uint64]:
+    """Return coefficients[1, feature]. They are the same in all jobs of a chain, and keep a fingerprint below 2**60."""
+    feature_count = parameters.feature_count
+    bit_count = MODULUS.bit_length() - 1 - parameters.precision_bits - (feature_count - 1).bit_length()
+    words = np.frombuffer(hashlib.shake_128(b"release history").digest(8 * feature_count), "<u8")
+    return np.asarray(words[None] >> np.uint64(64 - bit_count))
 
 
 def _multiply_residues(left: NDArray[np.uint64], right: NDArray[np.uint64]) -> NDArray[np.uint64]:
