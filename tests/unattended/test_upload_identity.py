@@ -89,6 +89,19 @@ def test_unchanged_rows_with_outcomes_are_refused_in_any_order(cluster):
         cluster.call("a", "participate", "nightly", FLAGGED_ROWS[::-1], timeout_seconds=5)
 
 
+@pytest.mark.parametrize("rows", [FLAGGED_ROWS[::-1], CORRECTED_ROWS], ids=["reordered", "corrected"])
+def test_features_of_an_upload_without_outcome_digest_need_allow_unchanged(cluster, rows):
+    with omit_outcome_digest():
+        cluster.call("a", "upload", previous_id := create_outcome_job(cluster), FLAGGED_ROWS)
+    finish_job(cluster, previous_id)
+    job_id = create_outcome_job(cluster)
+    with pytest.raises(InvalidInputError, match=r"the features equal those of upload .* --allow-unchanged"):
+        cluster.call("a", "participate", "nightly", rows, timeout_seconds=5)
+    task = start_participation(cluster, rows, allow_unchanged=True)
+    finish_job(cluster, job_id)
+    assert wait_for_result(cluster, task).job_id == job_id
+
+
 @pytest.mark.parametrize("is_from_earlier_release", [False, True])
 def test_same_features_with_other_outcomes_never_count_twice(cluster, is_from_earlier_release):
     with omit_outcome_digest() if is_from_earlier_release else nullcontext():

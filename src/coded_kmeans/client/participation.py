@@ -252,6 +252,16 @@ class Participation:
         rows = await self._scan_job_rows(job_id)
         return next((each for each in uploads if self.uploader.has_same_rows(job_id, each, rows)), None)
 
+    async def _describe_repeated_upload(self, job_id: str) -> str | None:
+        """Name a saved upload to the job that has these rows, or that may have them in another order."""
+        uploads, rows = await self.client.list_uploads(job_id), await self._scan_job_rows(job_id)
+        if upload := await self._find_equal_upload(job_id, uploads):
+            return f"the rows equal those of upload {upload.name!r} to"
+        for upload in uploads:
+            if self.uploader.has_same_features_only(job_id, upload, rows):
+                return f"the features equal those of upload {upload.name!r}, whose outcomes cannot be compared, to"
+        return None
+
     async def _prepare_upload(self, job_id: str) -> ScannedUpload:
         """Make every check that could otherwise fail only after the job."""
         upload = await self.uploader.scan_rows(job_id, self.data, self.name, self.allow_duplicate)
@@ -330,10 +340,8 @@ class Participation:
         for job in jobs:
             cause, has_waited = None, False
             try:
-                if job in previous_jobs and (
-                    upload := await self._find_equal_upload(job.job_id, await self.client.list_uploads(job.job_id))
-                ):
-                    cause = f"the rows equal those of upload {upload.name!r} to"
+                if job in previous_jobs and (repetition := await self._describe_repeated_upload(job.job_id)):
+                    cause = repetition
                 elif (
                     job.is_caller_excluded
                     and job in earlier_jobs

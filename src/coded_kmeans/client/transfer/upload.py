@@ -138,6 +138,11 @@ class Uploader:
         content_digest = rows.compute_content_fingerprint(self.fingerprint_key, job_id)
         return upload.content_digest == content_digest or self.has_same_ordered_rows(job_id, upload, rows)
 
+    def has_same_features_only(self, job_id: str, upload: StoredUpload, rows: ScannedRows) -> bool:
+        """Return whether the features are equal, and `upload` has no digest of its outcomes, as in release 0.5.0."""
+        content_digest = rows.compute_content_fingerprint(self.fingerprint_key, job_id)
+        return upload.content_digest == get_feature_digest(content_digest) != content_digest
+
     def has_same_ordered_rows(self, job_id: str, upload: StoredUpload, rows: ScannedRows) -> bool:
         return upload.fingerprint == compute_fingerprint(self.fingerprint_key, job_id, upload.name, rows.digests[-1])
 
