@@ -60,3 +60,17 @@ def test_new_holder_needs_no_consent_for_the_threshold_of_its_first_cluster_file
     lower = sign_configuration(tmp_path, change_threshold(cluster, 1))
     write_config(load_profile(tmp_path, "b").cluster, lower)
     assert confirm_workers(tmp_path, lower, lower.shape_number, "b") == lower
+
+
+@pytest.mark.parametrize("is_lowered_first", [False, True])
+def test_consent_counts_under_a_shape_between_the_saved_and_the_served_one(cluster, tmp_path, is_lowered_first):
+    """`cluster consent` names the shape of a replaced cluster file, and saves none that lacks a consent."""
+    confirm_workers(tmp_path, cluster, 0)
+    copied = sign_configuration(tmp_path, change_threshold(cluster, 1 if is_lowered_first else 2))
+    served, profile = sign_configuration(tmp_path, change_threshold(copied, 1)), load_profile(tmp_path, "a")
+    write_config(profile.cluster, copied)
+    create_consent(profile, copied, 2)
+    with pytest.raises(ConsentRequiredError, match="from 2 to 1"):
+        confirm_workers(tmp_path, served, served.shape_number)
+    create_consent(profile, copied, 1)
+    assert confirm_workers(tmp_path, served, served.shape_number) == served

@@ -66,11 +66,14 @@ def create_consent(profile: Profile, cluster: ClusterConfig, privacy_threshold: 
 
 
 def has_own_consent(profile: Profile, cluster: ClusterConfig, later: ClusterConfig) -> bool:
-    """Return whether the holder has accepted the T of `later`, under the shape of `cluster` or of `later` itself."""
+    """Return whether the holder has accepted the T of `later`, under any shape from that of `cluster` to its own."""
+    shape_numbers = range(cluster.shape_number, later.shape_number + 1)
     for data in read_state_files(_get_consent_path(profile)):
         with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
             consent = msgspec.json.decode(data, type=Consent)
-            if any(consent.allows(each, later.privacy_threshold) for each in (cluster, later)):
+            if consent.shape_number in shape_numbers and consent.allows(
+                later.select_shape(consent.shape_number), later.privacy_threshold
+            ):
                 return True
     return False
 
