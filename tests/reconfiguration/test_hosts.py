@@ -1,5 +1,6 @@
 """Hosts that have only their own copy of a bundle, while addresses, keys and settings change."""
 
+import shutil
 import subprocess
 
 import pytest
@@ -71,3 +72,21 @@ def test_coordinators_follow_the_running_retention_and_the_private_address_of_et
         [path] = consortium.directory.glob("hosts/*/coordinators/1/config.toml")
         assert load_config(path, CoordinatorConfig).retention_seconds == 3600
         assert status == 0, error_output
+
+
+@pytest.mark.slow
+def test_remedy_of_the_warning_erases_a_retired_worker_that_reaches_no_peer(tmp_path):
+    with Consortium(tmp_path, WORKER_HOSTS | {9: COORDINATOR_HOST}, **OPTIONS) as consortium:
+        [spare_index] = wait_for_cluster(consortium).spare_workers
+        [number] = [each for each in WORKER_HOSTS if (consortium.get_bundle(each) / f"workers/{spare_index}").exists()]
+        consortium.stop_hosts([number])
+        bundle = consortium.get_bundle(number)
+        (share_path := bundle / f"workers/{spare_index}/data/{'0' * 32}/labels-0").parent.mkdir()
+        share_path.write_bytes(b"share")
+        del consortium.host_keys[number]
+        status, error_output = reconfigure(consortium)
+        assert status == 0 and "copy cluster.toml from its bundle to its host and run `cluster up`" in error_output
+        consortium.stop_hosts(consortium.host_keys)
+        shutil.copy(consortium.directory / "hosts" / bundle.name / "cluster.toml", bundle)
+        consortium.start_hosts([number])
+        assert not share_path.exists()

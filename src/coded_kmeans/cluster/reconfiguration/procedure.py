@@ -184,12 +184,14 @@ class Reconfiguration:
             for call in calls.values():
                 scope.start_task(call.run(StoreConfiguration(encode_configuration(cluster)), scope.notify_waiters))
             await scope.wait_until(lambda: not scope.task_count, RETIREMENT_TIMEOUT_SECONDS)
+        # Every address that such a worker knows may be retired too, so it cannot rely on a peer.
+        copy_step = "" if self.files.is_local else "copy cluster.toml from its bundle to its host and "
         for _, call in sorted(calls.items()):
             call.worker.close()
             if not call.has_succeeded:
                 self.report(
                     f"warning: retired {call.worker.description} has not confirmed the deletion of its shares "
-                    f"({call.error or 'no response'}); start it once, or erase its data directory"
+                    f"({call.error or 'no response'}); {copy_step}run `cluster up`, or erase its data directory"
                 )
 
     async def _wait_for_successor(self, cluster: ClusterConfig, first: ClusterConfig) -> ClusterConfig | None:
