@@ -48,8 +48,8 @@ class WorkloadOptions:
     cutoff_delay_range_seconds: tuple = (2, 6)
     first_cutoff_delay_seconds: float | None = None
     """If set, the first job has a cutoff this long after its creation."""
-    release_sizes: tuple = (None,)
-    """Each job uses one of these as its `minimum_release_size`."""
+    release_sizes: tuple = (None, 1)
+    """Each job uses one of these as its `minimum_release_size`. Only 1 releases small centers of earlier iterations."""
     concurrent_job_count: int = 1
     preparation_seconds: float = 0.0
     """If positive, jobs have an `expected_row_count`, and their uploads wait for masks for at most this long."""

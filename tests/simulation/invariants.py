@@ -14,7 +14,18 @@ from coded_kmeans.coordinator.state.catalog import (
 from coded_kmeans.coordinator.state.speculation import list_speculative_batches
 from coded_kmeans.coordinator.state.uploads.staging import Staging
 
-SHARE_KINDS = ("rows", "centers", "release", "counts", "fallback", "labels", "totals", "outcomes", "statistics")
+SHARE_KINDS = (
+    "rows",
+    "centers",
+    "release",
+    "counts",
+    "fallback",
+    "history",
+    "labels",
+    "totals",
+    "outcomes",
+    "statistics",
+)
 RECONNECT_SECONDS = 3.0
 
 
@@ -216,7 +227,11 @@ def list_storage_differences(cluster, job_id):
                 record_names = format_commit_name(job_id, 0), format_commit_name(job_id, commit.iteration)
                 expected_names[group_index] |= {name, commit.releases[group_index], *record_names}
             if commit.iteration == job.parameters.iteration_count:
-                expected_names[0] |= {commit.counts, commit.fallback, *filter(None, [commit.statistics])}
+                expected_names[0] |= {
+                    commit.counts,
+                    commit.fallback,
+                    *filter(None, [commit.statistics, commit.history]),
+                }
             for batch in batches:
                 expected_names[commit.label_groups[batch.index]].add(commit.labels[batch.index])
     differences = [] if job else [f"{each.key} remains" for each in cluster.database.get_range(f"data/{job_id}/")]

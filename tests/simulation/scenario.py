@@ -387,6 +387,8 @@ def _draw_job(seed, group_weights, mode):
         mode=mode,
         rotation_seconds=rotation_seconds,
         faults=tuple(faults),
+        # At this precision, the default withholds nearly every center. Sizes 2 and 3 run the tests by holder.
+        minimum_release_size=Random(f"release {seed}").choice([1, 1, 1, 2, 3, None]),
     )
     if seed < FIRST_WITHDRAWAL_SEED or mode == "corruption":
         return scenario
