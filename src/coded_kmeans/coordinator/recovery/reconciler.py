@@ -98,8 +98,10 @@ class Reconciler:
         if not context.contains_quorums(reporting & ~self._reader.failed_workers):
             self._reader.failed_workers = 0
         reporting &= ~self._reader.failed_workers
+        # An absent spare stays trusted: it may hold a replacement that the reporting workers have missed.
+        absent_spares = build_bitmap(view.placement.spare_workers) & ~context.find_reportable_workers()
         # A worker that disconnects later has still reported these records.
-        records, connected = _restrict_records(context.registry.record_bitmaps, -1), context.find_reportable_workers()
+        records = _restrict_records(context.registry.record_bitmaps, ~absent_spares)
         generation = replace(view.generation, generation_id=view.generation.generation_id or secrets.token_hex(8))
         async with self._acquire_lease(generation, view.generation_revision) as revision:
             if not revision:
@@ -107,8 +109,7 @@ class Reconciler:
             evidence = await self._evaluate_reports(_restrict_records(records, reporting), reporting, generation)
             if not await self._merge_cluster(evidence, reporting, revision):
                 return None
-            # An absent spare stays trusted: it may hold a replacement that the reporting workers have missed.
-            trusted = evidence.verified_workers | build_bitmap(view.placement.spare_workers) & ~connected
+            trusted = evidence.verified_workers | absent_spares
             rejected = await self._list_rejected_records(records, evidence, await self._merge_jobs(evidence, revision))
             trusted &= ~functools.reduce(operator.or_, rejected.values(), 0)
             await self._store_ballot(evidence.ballot_number)
