@@ -11,6 +11,7 @@ from msgspec import structs
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
+from tests.simulation.network import SimulatedConnection
 from tests.simulation.runner import run_scenario
 from tests.simulation.scenario import FIRST_CORRUPTION_SEED, Fault, draw_scenario
 
@@ -99,8 +100,19 @@ def run_job(start_fault, slice_count, down_count=0, first_leader=0, seed=0, grou
 
 @pytest.mark.parametrize("down_count", [0, GROUP.fault_threshold])
 @pytest.mark.parametrize(("slice_count", "has_masks"), [*((count, False) for count in SLICE_COUNTS), (1, True)])
-def test_wrong_stored_shares_are_repaired(slice_count, has_masks, down_count):
-    """With stored masks only the leader sees the wrong scores. Without them, each owner of a pivot does."""
+def test_wrong_stored_shares_are_repaired(monkeypatch, slice_count, has_masks, down_count):
+    """With stored masks only the leader sees the wrong scores. Without them, each owner of a pivot does.
+
+    They decode the first Q answers. The faulty worker has the lowest latency, so that its answers are among those.
+    """
+
+    def transmit_frame(connection, frame):
+        fabric, divisor = connection._fabric, 10 if f"worker-{FAULTY}" in connection._link else 1
+        with mock.patch.object(fabric, "latency_seconds", fabric.latency_seconds / divisor):
+            transmit(connection, frame)
+
+    transmit = SimulatedConnection._transmit
+    monkeypatch.setattr(SimulatedConnection, "_transmit", transmit_frame)
     history = run_job(lambda each: each.corrupt_stored_shares(FAULTY), slice_count, down_count, has_masks=has_masks)
     assert set(history.failures[0].reports.values()) == {FAULTY}
     assert not has_masks or len(history.failures[0].reports) == 1
