@@ -228,3 +228,12 @@ def test_upload_that_was_complete_at_the_cutoff_survives_a_loss_of_the_store(sto
                 upload.cancel()
             cluster.advance_time(5)
         cluster.assert_result(job_id, holders)
+
+
+def test_idle_time_before_the_closing_does_not_shorten_the_wait_for_a_commit():
+    with start_recovery_cluster() as cluster:
+        job_id, cutoff_time = create_job(cluster)
+        with delay_commits():
+            start_upload(cluster, job_id)
+            advance_to(cluster, cutoff_time + 57)
+        cluster.assert_result(job_id, "ab")

@@ -119,10 +119,9 @@ class JobMaintenance:
                 if not (lease := context.view.leases.get(resource)) or lease.coordinator_index != context.index:
                     continue
                 fence, count = {LEASE_PREFIX + resource: lease.revision}, object_counts[staging.staging_id]
-                if job.is_closed:  # A commit may be queued behind those of other uploads.
-                    count = (
-                        len(progress.manifests) + len(progress.complete_stagings) if staging.state == "storing" else -1
-                    )
+                if job.is_closed:  # A commit may be queued behind others. No count of the open job is negative.
+                    commit_count = len(progress.manifests) + len(progress.complete_stagings)
+                    count = -2 - commit_count if staging.state == "storing" else -1
                 previous_count, seconds = self._idle_timers.get(staging.staging_id, (None, 0.0))
                 if is_upload_dispensable(context, progress, staging):
                     expired.append((progress, staging, fence))
