@@ -98,6 +98,22 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [An upload that release 0.2.0 was validating was not resumed after the upgrade](bugs/upgrade-loses-validating-upload.md) |
 | fixed | [An upload was shown as `validating`, and vanished with the store](bugs/validating-upload-without-copies.md) |
 | fixed | [A zero-filled range of a CSV file removed rows](bugs/zero-filled-block-drops-csv-rows.md) |
+| fixed | [An added coordinator deleted jobs that the others kept](bugs/added-coordinator-deletes-retained-jobs.md) |
+| fixed | [A copy of a bundle reverted `data_directory`, and a change of the groups made the loss permanent](bugs/bundle-copy-reverts-data-directory.md) |
+| fixed | [A cancelled job's validated upload was lost with the store](bugs/cancelled-job-loses-validated-upload.md) |
+| fixed | [A change of the groups undid a confirmed replacement](bugs/change-of-groups-undoes-replacement.md) |
+| fixed | [The closing refused a complete upload whose workers' reports were delayed](bugs/closing-ignores-delayed-inventories.md) |
+| fixed | [Manifests of partitions disabled that of the whole export](bugs/nearer-manifest-hides-lost-partition.md) |
+| fixed | [A power loss empties certificates and configuration files](bugs/power-loss-empties-configuration.md) |
+| fixed | [Uploads that were complete before the cutoff were refused, because their commits were queued](bugs/queued-commit-misses-cutoff.md) |
+| fixed | [A change of the groups deleted the uploads of a job that could still run](bugs/reconfiguration-deletes-kept-uploads.md) |
+| fixed | [A manifest was ignored once its export had been compressed](bugs/renamed-export-skips-manifest.md) |
+| fixed | [An interrupted retirement of spares erased the members that they had become](bugs/retirement-erases-new-members.md) |
+| fixed | [`reference --save-state` overwrote an input file](bugs/saved-state-overwrites-input.md) |
+| fixed | [A job acknowledged uploads whose batches its seal could not store](bugs/seal-fails-after-admitted-uploads.md) |
+| fixed | [One slow worker got an upload refused that was complete 10 s before the cutoff](bugs/slow-worker-delays-commit-past-cutoff.md) |
+| partly fixed | [A loss of the store dropped a complete upload that awaited its commit](bugs/store-loss-drops-uncommitted-upload.md) |
+| fixed | [With E = 0, a worker that repeated a wrong dealing got a valid upload refused](bugs/wrong-free-coordinate-gets-upload-refused.md) |
 
 ## Wrong answer
 
@@ -111,10 +127,10 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | partly fixed | [A summary line with few digits is read, and an address that reads as records is refused](bugs/csv-with-two-meanings.md) |
 | fixed | [A CSV record of only delimiters was skipped, so later labels shifted](bugs/record-of-delimiters-is-skipped.md) |
 | fixed | [In a group of 3 S + 1 workers, a repair from the last D + 1 shares spread a wrong one](bugs/repair-from-last-shares-spreads-wrong-share.md) |
-| fixed | [Lines of totals that 0.3.0 refused are read](bugs/totals-of-0-3-0-are-read.md) |
+| partly fixed | [Lines of totals that 0.3.0 refused are read](bugs/totals-of-0-3-0-are-read.md) |
 | fixed | [A name resolved to an earlier job while the newest one's deletion was unconfirmed](bugs/unconfirmed-deletion-changes-name.md) |
-| fixed | [A Parquet part without an extension that is truncated to 0 bytes counts as empty](bugs/zero-byte-part-is-read-as-empty.md) |
-| fixed | [A compressed file that is truncated between frames is read](bugs/file-truncated-between-frames.md) |
+| partly fixed | [A Parquet part without an extension that is truncated to 0 bytes counts as empty](bugs/zero-byte-part-is-read-as-empty.md) |
+| partly fixed | [A compressed file that is truncated between frames is read](bugs/file-truncated-between-frames.md) |
 | fixed | [Stale parts of a Parquet dataset are read, and missing ones are not noticed](bugs/parquet-summary-is-ignored.md) |
 | fixed | [CSV summary lines that are no sums or means in most features are read](bugs/partial-summaries-are-read.md) |
 | partly fixed | [A few dense rows among sparse ones make the perturbation lose small clusters](bugs/perturbation-loses-sparse-clusters.md) |
@@ -218,9 +234,38 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [`participate` uploads withdrawn rows under another name, in another order or to a replacement job](bugs/withdrawn-rows-return.md) |
 | fixed | [A withheld center vanished from a CSV file of centers, and was refused in Parquet](bugs/withheld-center-in-a-table.md) |
 | fixed | [Without surplus answers and with S workers down, one wrong bit gave a wrong result with the state `succeeded`](bugs/wrong-share-gives-wrong-result.md) |
-| refuted | [`job cancel` leaves a job that failed at its cutoff sealable](bugs/cancel-leaves-failed-job-sealable.md) |
+| fixed | [`job cancel` leaves a job that failed at its cutoff sealable](bugs/cancel-leaves-failed-job-sealable.md) |
 | refuted | [Without surplus answers, an error might pass in a batch that is too large for a fresh sharing](bugs/large-batch-without-fresh-sharing.md) |
 | refuted | [Corruption in the rotation code was suspected to escape the checks](bugs/rotation-code-untested-under-corruption.md) |
+| fixed | [Concurrent verifications lost one upload's estimates](bugs/concurrent-verifications-lose-estimates.md) |
+| fixed | [A job that was created under a fast clock stayed the newest of its name](bugs/fast-clock-makes-old-job-the-newest.md) |
+| fixed | [`cluster check` passed while the disks of an idle cluster had failed](bugs/idle-failing-disks-pass-check.md) |
+| fixed | [`job metrics` without a baseline listed every worker as restarted](bugs/job-metrics-lists-unrestarted-workers.md) |
+| fixed | [A host at a retired address got the retired host's bundle](bugs/moved-host-gets-retired-bundle.md) |
+| fixed | [An outcome's name became a spreadsheet formula](bugs/outcome-name-becomes-formula.md) |
+| fixed | [A plot lost a name that its font lacked](bugs/outcome-name-is-lost-in-plot.md) |
+| fixed | [The reason of a paused job named healthy links](bugs/pause-reason-names-healthy-links.md) |
+| fixed | [`plan` accepted jobs that a cluster refuses](bugs/plan-accepts-job-beyond-limits.md) |
+| partly fixed | [`predict` gave the rows of a withheld cluster another label](bugs/predict-hides-uncertain-labels.md) |
+| fixed | [`participate` reported invalid input after it had saved its upload](bugs/replaced-export-claims-nothing-was-saved.md) |
+| fixed | [`replace-worker` preferred the spare on the host that was being replaced](bugs/replacement-picks-spare-on-same-host.md) |
+| fixed | [`report --previous` compared centers with reordered columns](bugs/report-compares-reordered-columns.md) |
+| fixed | [`report --previous` denied a change of rates that it had not compared](bugs/report-denies-uncompared-rates.md) |
+| fixed | [`report --previous` hid a rise in fraud behind a wrong match](bugs/report-matches-withheld-cluster-to-another.md) |
+| fixed | [`report --previous` misjudged elevated rates](bugs/report-misjudges-elevated-rates.md) |
+| fixed | [`report --previous` denied a new fraud cluster whose center was withheld](bugs/report-omits-withheld-new-cluster.md) |
+| fixed | [`metadata restore` accepted a worker's configuration](bugs/restore-accepts-worker-config.md) |
+| fixed | [Retiring one worker left one group of two](bugs/retired-worker-halves-groups.md) |
+| fixed | [A retired worker kept its part of the host](bugs/retired-worker-keeps-resources.md) |
+| fixed | [Every `cluster check` passed while a standby coordinator's key was revoked](bugs/revoked-coordinator-passes-check.md) |
+| fixed | [`score` missed a rewrite that kept the file's status](bugs/rewrite-with-equal-status-is-missed.md) |
+| fixed | [`score` read an array's outcome column as a feature](bugs/score-accepts-shifted-columns.md) |
+| fixed | [A selected Parquet part could differ from `_metadata`](bugs/selected-part-differs-from-summary.md) |
+| fixed | [Workers behind a slow link were reported as having wrong clocks](bugs/slow-link-reports-wrong-clocks.md) |
+| fixed | [`cluster down` during the start of `cluster up --restart` is undone](bugs/stop-during-start-is-undone.md) |
+| fixed | [After the upgrade, `participate` accepted the previous export in another row order](bugs/upgrade-accepts-stale-export.md) |
+| fixed | [Withdrawn outcome flags entered a replacement job](bugs/withdrawn-flags-join-replacement-job.md) |
+| fixed | [A coordinator's wrong clock removed the finish estimate, or made it an hour late](bugs/wrong-clock-falsifies-finish-estimate.md) |
 
 ## Leak
 
@@ -254,6 +299,22 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [The only holder of a warm start solves for a foreign row that the source withheld](bugs/warm-start-known-offset-key.md) |
 | fixed | [A warm start reveals reseeded rows, and withheld centers of its source that are rows](bugs/warm-start-reveals-withheld-rows.md) |
 | refuted | [The privacy audits fail on the programs of a group without surplus answers](bugs/recomputed-tasks-fail-privacy-audits.md) |
+| fixed | [A copy of a bundle overwrote a host's key with its revoked one](bugs/bundle-copy-restores-revoked-key.md) |
+| fixed | [An edit of a signed cluster file was signed again](bugs/edited-signed-file-is-signed-again.md) |
+| fixed | [A revoked key reaches etcd through a renewal, new members or a revoked member](bugs/etcd-revocations-have-gaps.md) |
+| fixed | [More precision weakens a holder's own release size](bugs/holder-release-size-ignores-precision.md) |
+| fixed | [Two iterations, or two jobs with the advised size, reveal a row's 0/1 features](bugs/iteration-shift-reveals-flags.md) |
+| fixed | [A job took a holder's outcome as a feature](bugs/outcome-column-as-feature.md) |
+| fixed | [A piped core dump contains shares and seeds](bugs/piped-core-dump-has-shares.md) |
+| fixed | [A removed holder's consent lowered T](bugs/removed-holder-consents.md) |
+| fixed | [A new `cluster.toml` lowered a client's T without consent](bugs/replaced-cluster-file-skips-consent.md) |
+| fixed | [A worker that was down during a complete move kept its shares after the advised start](bugs/retired-worker-misses-complete-move.md) |
+| fixed | [A retired worker stopped its host's start, or never repeated a failed deletion](bugs/retired-worker-start-or-deletion-fails.md) |
+| fixed | [Retired workers kept their shares](bugs/retired-workers-keep-shares.md) |
+| partly fixed | [A revoked host keeps its access to etcd](bugs/revoked-host-keeps-access-to-etcd.md) |
+| fixed | [The documents had a holder share a directory with its private estimates](bugs/shared-download-has-private-estimates.md) |
+| given up | [A chain still reveals rows through sums over clusters, small edits and new names](bugs/sums-over-clusters-reveal-a-row.md) |
+| fixed for the shift of each center | [Consecutive warm starts reveal a row that no holder has changed](bugs/warm-start-reveals-unchanged-row.md) |
 
 ## Hang or crash
 
@@ -273,7 +334,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | partly fixed | [Restarts in rotation stopped a job for as long as they lasted](bugs/rolling-restarts-stop-job.md) |
 | partly fixed | [An unconfirmed upload or withdrawal made a paused job's status time out](bugs/unconfirmed-upload-blocks-status.md) |
 | partly fixed | [Three unreliable fault tests might show bugs of the system](bugs/unreliable-fault-tests.md) |
-| partly fixed | [An upload that full disks could not validate blocked a closed job](bugs/upload-on-full-disks-blocks-closed-job.md) |
+| fixed | [An upload that full disks could not validate blocked a closed job](bugs/upload-on-full-disks-blocks-closed-job.md) |
 | fixed | [Outputs of abandoned attempts filled the healthy disks](bugs/abandoned-outputs-fill-disks.md) |
 | fixed | [The disk check omitted the results of earlier uploads](bugs/admission-omits-earlier-results.md) |
 | fixed | [Admission omitted the memory of updates and transfers](bugs/admission-omits-memory.md) |
@@ -385,6 +446,31 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [Workers on one file system each reported all its free space](bugs/workers-count-one-disk-repeatedly.md) |
 | refuted | [Batches might not be copied from group 0, or when the pauses move](bugs/batches-not-copied-from-home-group.md) |
 | refuted | [A conversion that runs out of pivot owners was suspected to stop its job](bugs/conversion-runs-out-of-pivot-owners.md) |
+| fixed | [After an abandoned change, a job with a lost object blocked every later one](bugs/abandoned-transfer-is-never-deleted.md) |
+| fixed | [A coordinator kept dialing etcd's old private address](bugs/coordinator-keeps-old-private-address.md) |
+| fixed | [The space that shares leave is too small for etcd](bugs/disk-margin-too-small-for-etcd.md) |
+| fixed | [An engine that was paused during its start was replaced after 120 s](bugs/engine-paused-at-start.md) |
+| fixed | [One process that cannot start keeps its whole host down](bugs/failed-process-stops-whole-host.md) |
+| partly fixed | [Full disks of the old group stopped a change without a named cause](bugs/full-old-disks-block-transfer.md) |
+| fixed | [A job's own traffic expired the coordinators' leases](bugs/full-uplinks-expire-leases.md) |
+| fixed | [An open job with `expected_row_count = 10**12` blocked the coordinator](bugs/huge-expected-row-count-blocks-coordinator.md) |
+| fixed | [Each interrupted complete upload delayed the seal by a further 60 s](bugs/interrupted-uploads-expire-in-series.md) |
+| fixed | [`job metrics` crashed for a job that was recovered from the workers](bugs/job-metrics-without-timings.md) |
+| fixed | [A worker whose inventory exceeds 64 MiB reconnects in a loop](bugs/large-inventory-never-connects.md) |
+| fixed | [After a year of retained nights, one lost disk stops every job](bugs/lost-disk-with-history-stops-jobs.md) |
+| fixed | [The nightly timer skipped a night if its machine was off at 18:00](bugs/nightly-timer-skips-night.md) |
+| fixed | [Before Linux 6.15, a dead connection stays open for 15 minutes](bugs/old-kernel-keeps-dead-connections.md) |
+| fixed | [After a wipe, a partition stopped a job for a minute](bugs/partition-after-wipe-stops-job.md) |
+| fixed | [With per-feature bounds, planning a job cost the coordinator 1 MiB per feature](bugs/per-feature-bounds-exhaust-coordinator-memory.md) |
+| fixed | [A read-only bundle kills every process of its host](bugs/read-only-bundle-kills-host.md) |
+| fixed | [A removed holder's `participate` never ended while one coordinator was down](bugs/removed-holder-retries-for-ever.md) |
+| fixed | [Attempts omitted a restarted worker instead of isolated ones](bugs/restarted-worker-is-omitted.md) |
+| fixed | [A coordinator with a slow link to etcd kept its leases beside healthy standbys](bugs/slow-store-link-prevents-failover.md) |
+| fixed | [A spare that missed the move of the coordinator never returned](bugs/spare-misses-coordinator-move.md) |
+| fixed | [The disk check omitted the sample of k-means++](bugs/start-overfills-admitted-disks.md) |
+| fixed | [Two coordinators admitted two uploads of which the disks fit one](bugs/two-coordinators-overfill-disks.md) |
+| fixed | [Concurrent uploads were admitted one at a time](bugs/uploads-queue-behind-each-other.md) |
+| fixed | [A wrong path in one `config.toml` keeps the host's other processes stopped](bugs/wrong-path-stops-whole-host.md) |
 
 ## False refusal
 
@@ -404,7 +490,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [`participate` gives up its result if one of several parts is absent for a while](bugs/absent-part-loses-the-result.md) |
 | partly fixed | [Records of correlated features were refused as medians or extremes](bugs/correlated-records-look-like-statistics.md) |
 | partly fixed | [Drifting prices were refused as the means of other rows](bugs/drifting-prices-look-like-means.md) |
-| partly fixed | [A last record of the merchant TOTAL is refused](bugs/last-merchant-total-is-refused.md) |
+| open | [A last record of the merchant TOTAL is refused](bugs/last-merchant-total-is-refused.md) |
 | partly fixed | [After the loss of a key, `participate` refused every new upload name](bugs/lost-key-refuses-dated-names.md) |
 | fixed | [A new export during a wait for free disks gave `participate` status 2](bugs/new-export-ends-wait-for-disks.md) |
 | fixed | [A waiting `participate` fails after its holder has replaced the upload during an outage](bugs/participate-stores-again-for-any-reason.md) |
@@ -467,3 +553,23 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [`withdraw` missed a lost upload that was being stored again](bugs/withdrawal-misses-restored-upload.md) |
 | fixed | [A local `cluster up` fails beside a worker whose certificate expired while it ran](bugs/worker-expires-while-running.md) |
 | fixed | [One missing and one wrong staged share got a valid upload refused](bugs/wrong-staged-share-refuses-upload.md) |
+| fixed | [A compressed export is refused as damaged](bugs/compressed-export-gets-wrong-cause.md) |
+| fixed | [A client that was two changes of the groups behind refused its own consent](bugs/consent-between-shapes-is-refused.md) |
+| fixed | [A name in another Unicode form was reported missing](bugs/decomposed-name-is-reported-missing.md) |
+| fixed | [A dry run needed the key of etcd's CA](bugs/dry-run-needs-etcd-key.md) |
+| fixed | [An earlier cluster's revocations applied to a new one](bugs/earlier-cluster-revokes-new-workers.md) |
+| open | [One host's fast clock and one absent worker refuse every upload, hours before the cutoff](bugs/fast-host-clock-refuses-uploads.md) |
+| fixed | [A boolean outcome after `fillna(0)` was refused as text](bugs/filled-boolean-outcome-is-refused.md) |
+| fixed | [The first etcd host repeated its export after a finished upgrade](bugs/finished-upgrade-repeats-export.md) |
+| fixed | [After a year of retained nights, `replace-worker` is always refused](bugs/history-refuses-replacement.md) |
+| fixed | [A host that moved and lost a worker left a change that could not continue](bugs/move-with-fewer-workers-cannot-finish.md) |
+| fixed | [`participate --name` got no result from a job that had its rows under another name](bugs/other-name-loses-result.md) |
+| fixed | [A change of every host's port could not be abandoned](bugs/port-change-cannot-be-abandoned.md) |
+| fixed | [A proxy's refusal hid a moved coordinator](bugs/proxy-refusal-hides-moved-coordinator.md) |
+| fixed | [`participate` got no result after a replacement job was deleted or cancelled](bugs/removed-replacement-loses-result.md) |
+| fixed | [A renewal, a new key or root's first upload locks out the profile's user](bugs/replaced-files-lose-their-permissions.md) |
+| fixed | [Retiring a site broke the profiles that named it](bugs/retired-site-breaks-profile.md) |
+| fixed | [One command as root locks out the profile's owner](bugs/root-command-locks-out-service-user.md) |
+| fixed | [PowerShell's manifest of one file was refused](bugs/single-file-entry-is-refused.md) |
+| fixed | [A small previous job of the same name made the next one refuse ordinary uploads](bugs/small-expected-row-count-limits-uploads.md) |
+| fixed | [`certificate install` refused a UTF-16 file with an obscure error](bugs/utf16-certificate-is-refused.md) |

@@ -1,6 +1,6 @@
 # A removed holder's `participate` never ended while one coordinator was down
 
-State: fixed. Harm: hang.
+State: fixed. Harm: hang or crash.
 
 - **Found by:** an independent, model-run test of the holders' commands.
 - **Symptom:** It retried until its timeout instead of reporting the revocation.

@@ -1,6 +1,6 @@
 # `cluster down` during the start of `cluster up --restart` is undone
 
-State: fixed. Harm: false status.
+State: fixed. Harm: wrong answer.
 
 - **Found by:** an independent, model-run test of the operator's tools.
 - **Symptom:** `cluster down` exited with 0, and the supervisor restarted every process within 2 s.
