@@ -36,7 +36,9 @@ def test_each_kind_gets_slots_and_a_validation_without_its_inputs_gets_none(monk
 
     async def schedule_tasks():
         context = mock.Mock(stalls={}, **{"view.jobs": {}, "list_usable_workers.return_value": range(GROUP.size)})
-        context.registry.links = dict.fromkeys(range(GROUP.size), mock.Mock(**{"heartbeat.write_error": None}))
+        heartbeat = mock.Mock(write_error=None, connected_peers=b"\xff", silent_peers=b"", missing_lane_peers=b"")
+        context.registry.links = dict.fromkeys(range(GROUP.size), mock.Mock(heartbeat=heartbeat))
+        context.cluster.group = GROUP
         context.registry.location_bitmaps = {"rows": 0b111111, "staged": 0b11111, "missing": 0b1111}
         context.cluster.batch_budget_bytes = context.cluster.worker_memory_budget_bytes = 2**30
         context.count_lanes.return_value, context.view.coordinators = 0, {}
