@@ -227,6 +227,28 @@ def test_start_is_refused_if_a_copy_of_the_bundle_has_undone_an_edit(tmp_path, p
     run_service.assert_called_once()
 
 
+@pytest.mark.parametrize("fault", ["is not mounted", "cannot be listed"])
+def test_start_is_refused_if_the_previous_data_directory_cannot_show_its_shares(tmp_path, fault):
+    [path] = create_directory(tmp_path / "cluster").glob("hosts/*/workers/3/config.toml")
+    cluster, default_config = (
+        load_config(path.parents[2] / "cluster.toml", ClusterConfig),
+        load_config(path, WorkerConfig),
+    )
+    (mount_point := tmp_path / "volume").mkdir()
+    update_config(path, data_directory=str(mount_point / "data"))
+    check_saved_settings(path, edited_config := load_config(path, WorkerConfig), cluster)
+    if fault == "is not mounted":
+        (fault_path := path.with_name("worker-3.mount-point")).write_text(str(mount_point))
+    else:
+        (fault_path := mount_point / "data").write_text("This file cannot be opened as a directory.")
+    for _ in range(2):
+        with pytest.raises(InvalidInputError, match=fault):
+            check_saved_settings(path, default_config, cluster)
+    check_saved_settings(path, edited_config, cluster)
+    fault_path.unlink()
+    check_saved_settings(path, default_config, cluster)
+
+
 def test_erased_data_directory_accepts_no_late_write(tmp_path):
     with contextlib.closing(ObjectStore(tmp_path, "worker 0")) as objects:
         objects.write("job/labels", b"share")

@@ -12,6 +12,7 @@ import msgspec
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, WorkerConfig
 from coded_kmeans.api.configuration import ConfigurationError
 from coded_kmeans.storage.files import write_file
+from coded_kmeans.storage.mounts import format_worker_state_name, is_volume_absent, read_mount_point
 
 SETTINGS_SUFFIX = ".settings-v1"
 
@@ -24,11 +25,25 @@ class _Settings(msgspec.Struct, frozen=True):
     retention_seconds: int | None
 
 
+def _describe_shares(directory: Path, mount_state_path: Path) -> str | None:
+    """Return None only if `directory` is known to have no share."""
+    try:
+        if is_volume_absent(directory, mount_point := read_mount_point(mount_state_path)):
+            return f"may have shares, and its volume is not mounted at {mount_point}"
+        return "still has shares" if any(any(each.glob("*")) for each in directory.iterdir()) else None
+    except FileNotFoundError:
+        return None
+    except OSError as error:
+        return f"may have shares, and cannot be listed ({error.strerror})"
+
+
 def _describe_loss(config_path: Path, config: WorkerConfig | CoordinatorConfig, previous: _Settings) -> str | None:
     if isinstance(config, WorkerConfig):
         directory = config_path.absolute().parent / previous.data_directory
-        if directory.resolve() != config.data_directory.resolve() and any(directory.glob("*/*")):
-            return f"data_directory is {config.data_directory}, but {directory} of the previous start still has shares"
+        is_changed = directory.resolve() != config.data_directory.resolve()
+        state_path = config_path.with_name(format_worker_state_name(config.index))
+        if is_changed and (shares := _describe_shares(directory, state_path)):
+            return f"data_directory is {config.data_directory}, but {directory} of the previous start {shares}"
         return None
     seconds, previous_seconds = config.retention_seconds, previous.retention_seconds
     if seconds is not None and (previous_seconds is None or seconds < previous_seconds):

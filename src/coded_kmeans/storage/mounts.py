@@ -72,9 +72,19 @@ def is_volume_absent(directory: Path, mount_point: Path) -> bool:
     return directory.resolve().is_relative_to(mount_point) and find_mount_point(directory) in mount_point.parents
 
 
+def read_mount_point(state_path: Path) -> Path:
+    """Return the mount point that `check_mount_point` has saved."""
+    return Path(os.fsdecode(state_path.read_bytes())) if state_path.exists() else Path("/")
+
+
+def format_worker_state_name(worker_index: int) -> str:
+    """Return the name of a worker's `state_path`, which is beside its `config.toml`."""
+    return f"worker-{worker_index}.mount-point"
+
+
 def check_mount_point(directory: Path, state_path: Path, should_save: bool = True) -> None:
     """Refuse `directory` if the volume that `state_path` names is absent. Otherwise save its mount point there."""
-    previous = Path(os.fsdecode(state_path.read_bytes())) if state_path.exists() else Path("/")
+    previous = read_mount_point(state_path)
     if is_volume_absent(directory, previous):
         raise CodedKMeansError(
             f"the volume of data directory {directory} is not mounted at {previous}; "

@@ -14,7 +14,7 @@ from coded_kmeans.service.configuration_guard import ConfigurationGuard
 from coded_kmeans.service.current_configuration import CurrentConfiguration
 from coded_kmeans.service.process import run_service, start_monitoring
 from coded_kmeans.service.saved_settings import check_saved_settings
-from coded_kmeans.storage.mounts import check_mount_point
+from coded_kmeans.storage.mounts import check_mount_point, format_worker_state_name
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.worker.earlier_records import collect_evidence
 from coded_kmeans.worker.engine_process import ChildProcess
@@ -45,7 +45,7 @@ def run_worker(config_path: Path) -> None:
     check_saved_settings(config_path, config, cluster)
     cluster, core_count, default_engine_count = _apply_host_resources(config_path, cluster)
     set_core_count(core_count)
-    mount_state_path = config_path.with_name(f"worker-{config.index}.mount-point")
+    mount_state_path = config_path.with_name(format_worker_state_name(config.index))
     owner = f"worker {config.index} of cluster {cluster.cluster_id}"
     objects = ObjectStore(
         config.data_directory,
