@@ -161,6 +161,13 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Whether its stored masks are leader masks, which also decide its batches."""
     configuration_number: int = 0
     """The configuration at its creation, which fixes its shape."""
+    order_time: float = 0.0
+    """Above that of every job that existed at the creation. It exceeds `created_at` after a clock was set back."""
+
+    @property
+    def order_key(self) -> tuple[float, str]:
+        """The order of creation, which names and listings follow."""
+        return max(self.order_time, self.created_at), self.job_id
 
     @property
     def start(self) -> StartKind:

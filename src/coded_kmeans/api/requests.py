@@ -43,7 +43,7 @@ StartKind: TypeAlias = Literal["file", "k-means++", "job"]
 HolderName: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"\A{IDENTIFIER_PATTERN}\Z")]
 HolderNames: TypeAlias = Annotated[tuple[HolderName, ...], msgspec.Meta(max_length=MAXIMUM_HOLDER_COUNT)]
 JobCursor: TypeAlias = tuple[float, str]
-"""The `created_at` and `job_id` of a job. It remains valid if that job is deleted."""
+"""The `JobRecord.order_key` of a job. It remains valid if that job is deleted."""
 DEFAULT_WINDOW_SECONDS = 4 * 3600.0
 MAXIMUM_WINDOW_SECONDS = 365 * 86400.0
 MAXIMUM_CUTOFF_DAYS = 365

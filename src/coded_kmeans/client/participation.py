@@ -13,7 +13,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from datetime import UTC, date, datetime
-from itertools import chain
+from itertools import chain, takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, NoReturn
 
@@ -203,10 +203,10 @@ class Participation:
 
     async def _find_replaced_job(self, replacement: JobSummary, job_date: date | None) -> JobSummary | None:
         """Return a started job with these rows that had not ended when the cancelled `replacement` was created."""
-        for job in reversed(await self.client.list_jobs()):
+        for job in _list_preceding_jobs(await self.client.list_jobs(), replacement.job_id):
             if (
                 job.state in ("running", "succeeded")
-                and job.created_at < replacement.created_at < (job.ended_at or math.inf)
+                and replacement.created_at < (job.ended_at or math.inf)
                 and _is_same_night(job, replacement.created_at)
                 and await self._has_saved_rows([job], replacement.name)
             ):
@@ -336,8 +336,8 @@ class Participation:
         jobs = await self.client.list_jobs()
         earlier_jobs = _list_earlier_jobs(jobs, status)
         previous_jobs = await self._list_previous_jobs(earlier_jobs)
-        previous_time = min((job.created_at for job in previous_jobs[1:]), default=0.0)  # Not any name's upload.
-        for job in jobs:
+        previous_index = min(map(jobs.index, previous_jobs[1:]), default=-1)  # Not any name's upload.
+        for index, job in enumerate(jobs):
             cause, has_waited = None, False
             try:
                 if job in previous_jobs and (repetition := await self._describe_repeated_upload(job.job_id)):
@@ -355,12 +355,12 @@ class Participation:
                     and job.withdrawal_count
                     and not is_resumed
                     and await self._has_removed_rows(job.job_id, is_excluded=False)
-                    and not await self._has_saved_rows(jobs[jobs.index(job) :], status.name)
+                    and not await self._has_saved_rows(jobs[index:], status.name)
                 ):
                     cause = "this holder has withdrawn these rows from"
                 elif (
                     job.name == status.name
-                    and (job in previous_jobs or (job.withdrawal_count and job.created_at > previous_time))
+                    and (job in previous_jobs or (job.withdrawal_count and index > previous_index))
                     and not is_resumed
                     and await self._has_incomparable_rows(job.job_id, rows.row_count, job not in previous_jobs)
                 ):
@@ -497,10 +497,15 @@ def _is_replaced(job: JobStatus, current: JobStatus) -> bool:
     return job.state in ("failed", "cancelled") and current.created_at < reference_time + NIGHT_SECONDS
 
 
+def _list_preceding_jobs(jobs: list[JobStatus], job_id: str) -> list[JobStatus]:
+    """Return the jobs before `job_id` in the listing `jobs`, newest first. A wrong clock does not affect its order."""
+    return list(takewhile(lambda job: job.job_id != job_id, jobs))[::-1]
+
+
 def _list_earlier_jobs(jobs: list[JobStatus], current: JobStatus) -> list[JobStatus]:
     """Return the earlier jobs of the same name that `current` does not replace, in the reverse order of `jobs`."""
     return [
         job
-        for job in reversed(jobs)
-        if job.name == current.name and job.created_at < current.created_at and not _is_replaced(job, current)
+        for job in _list_preceding_jobs(jobs, current.job_id)
+        if job.name == current.name and not _is_replaced(job, current)
     ]

@@ -88,14 +88,14 @@ def _choose_expected_row_count(context: Context, request: CreateJob) -> int | No
         return request.parameters.expected_row_count
     jobs = [progress.job for progress in context.view.stored_jobs.values()]
     sealed_jobs = [job for job in jobs if job.name == request.name and job.sealed_at is not None]
-    row_count = max(sealed_jobs, key=lambda job: job.created_at).row_count if sealed_jobs else 0
+    row_count = max(sealed_jobs, key=lambda job: job.order_key).row_count if sealed_jobs else 0
     return row_count if row_count * request.parameters.cluster_count >= MINIMUM_MASKED_SCORE_COUNT else None
 
 
-def _choose_creation_time(context: Context) -> float:
+def _choose_order_time(context: Context) -> float:
     """Names follow the order of these times, so a new job's exceeds any that a fast clock has stamped."""
-    latest_time = max((progress.job.created_at for progress in context.view.stored_jobs.values()), default=0.0)
-    return max(context.get_time(), latest_time + 0.001)
+    latest_time = max((progress.job.order_key[0] for progress in context.view.stored_jobs.values()), default=0.0)
+    return latest_time + 0.001
 
 
 async def _build_record(context: Context, creator: Identity, request: CreateJob) -> JobRecord:
@@ -170,7 +170,8 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
         masked_block_limit=masked_block_limit,
         uses_leader_masks=uses_leader_masks,
         cutoff=request.cutoff,
-        created_at=_choose_creation_time(context),
+        created_at=context.get_time(),
+        order_time=_choose_order_time(context),
         name=request.name,
         required_holders=request.required_holders,
         minimum_holder_count=request.minimum_holder_count,

@@ -230,7 +230,7 @@ class JobQueries:
 
 
 def _get_cursor(progress: JobProgress) -> JobCursor:
-    return progress.job.created_at, progress.job.job_id
+    return progress.job.order_key
 
 
 def _describe_failure(progress: JobProgress, receipts: tuple[UploadReceipt, ...]) -> str | None:

@@ -40,7 +40,7 @@ def can_precede_job(job: JobRecord) -> bool:
 
 def find_predecessor(context: Context, name: str | None) -> JobRecord | None:
     jobs = (each.job for each in context.view.jobs.values() if each.job.name == name and not each.has_replaced_shape)
-    return max(filter(can_precede_job, jobs), key=lambda job: job.created_at, default=None)
+    return max(filter(can_precede_job, jobs), key=lambda job: job.order_key, default=None)
 
 
 def list_owner_ids(context: Context, job_id: str) -> list[str]:
@@ -84,7 +84,7 @@ class NextJobs:
     def list_predecessors(self) -> list[JobProgress]:
         """Return the recent jobs whose successor neither is open or running, nor has succeeded."""
         newest: dict[str | None, JobProgress] = {}
-        for each in sorted(self._context.view.jobs.values(), key=lambda each: each.job.created_at):
+        for each in sorted(self._context.view.jobs.values(), key=lambda each: each.job.order_key):
             if each.job.state in ("open", "running", "succeeded"):
                 newest[each.job.name] = each
         return [

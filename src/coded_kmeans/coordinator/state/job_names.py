@@ -21,7 +21,7 @@ LISTED_JOB_COUNT = 4
 
 def list_matching_jobs(jobs: Iterable[JobRecord], reference: NameReference) -> list[JobRecord]:
     """Return the matches, newest first. LATEST_JOB_NAME matches every job, unless a job has that name."""
-    ordered = sorted(jobs, key=lambda job: (job.created_at, job.job_id), reverse=True)
+    ordered = sorted(jobs, key=lambda job: job.order_key, reverse=True)
     named = [job for job in ordered if job.name == reference.name]
     matches = named or (ordered if reference.name == LATEST_JOB_NAME else [])
     return [job for job in matches if reference.job_date in (None, compute_job_date(job))]
