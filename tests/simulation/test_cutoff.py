@@ -63,11 +63,11 @@ def get_result(cluster, task):
 def test_complete_upload_is_included_although_its_commit_follows_the_cutoff(method, coordinator_count):
     with start_recovery_cluster(coordinator_count=coordinator_count) as cluster:
         job_id, cutoff_time = create_job(cluster, required_holders=["b", "c"])
-        advance_to(cluster, cutoff_time - 2)
+        advance_to(cluster, cutoff_time - 1)
         with delay_method(*method):
             with delay_commits():  # No commit blocks the other upload's beginning.
                 uploads = [start_upload(cluster, job_id, holder) for holder in "bc"]
-                cluster.advance_time(1)
+                cluster.advance_time(0.5)
             advance_to(cluster, cutoff_time + 5)
         assert [get_result(cluster, each).holder for each in uploads] == ["b", "c"]
         cluster.assert_result(job_id, "abc")

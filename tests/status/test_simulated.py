@@ -177,17 +177,20 @@ def test_delayed_heartbeats_are_no_clock_skew():
             assert read_samples(cluster, "clock_skew_seconds") == {("worker 1",): -30}
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_pause_reason_names_only_the_links_of_a_partition(seed):
-    """Worker 1 lacks its inputs, so an attempt stalls and misses messages on healthy links too."""
-    with start_recovery_cluster(seed, group_size=9, threshold=2) as cluster:
-        job_id, reasons = cluster.create_job(iteration_count=20), set()
-        cluster.call("admin", "seal_job", job_id)
-        cluster.run_until(lambda: cluster.count_copies("/commit-"))
-        cluster.disks[1].state_counts.update(["unreadable", "read-only"])
-        with partition_workers(cluster, [5, 6], [7, 8]):
-            for _ in range(25):
-                cluster.advance_time(1)
-                reasons.add(cluster.get_status(job_id).reason or "")
+@pytest.mark.slow
+def test_pause_reason_names_only_the_links_of_a_partition():
+    """Worker 1 lacks its inputs, so messages are missing on healthy links too. About half of the schedules stall."""
+    reasons = set()
+    for seed in range(8):
+        with start_recovery_cluster(seed, group_size=9, threshold=2) as cluster:
+            job_id = cluster.create_job()
+            cluster.disks[1].state_counts.update(["unreadable", "read-only"])
+            with partition_workers(cluster, [5, 6], [7, 8]):
+                cluster.advance_time(12)
+                cluster.call("admin", "seal_job", job_id)
+                for _ in range(30):
+                    cluster.advance_time(0.5)
+                    reasons.add(cluster.get_status(job_id).reason or "")
+    assert not any("made no progress" in each for each in reasons), reasons
     links = {tuple(sorted(map(int, each))) for each in re.findall(r"(\d+) -> (\d+)", " ".join(reasons))}
     assert links and links <= set(itertools.product([5, 6], [7, 8])), reasons

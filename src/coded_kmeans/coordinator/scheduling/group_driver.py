@@ -453,7 +453,8 @@ class GroupDriver:
                         result_keys,
                     )
                     return
-                if outcome.names_links and (reason := describe_failing_links(context, self._group_index)):
+                is_group_stall = outcome.names_links or (outcome.kind == "stalled" and len(slacks) == 1)
+                if is_group_stall and (reason := describe_failing_links(context, self._group_index)):
                     outcome = dataclasses.replace(outcome, reason=reason)
                 logger.warning("%s: attempt abandoned: %s", key, outcome.reason)
                 if outcome.kind == "stalled":
