@@ -213,7 +213,11 @@ def test_each_step_waits_for_its_condition(cluster):
             "workers [6, 7] to run with writable disks",
         ),
         (targeted, {"incomplete_groups": (0,)}, "the new groups [0] to store the records and the audit log"),
-        (applied, {"undurable_job_ids": ("x",)}, "a quorum to hold the new shares of jobs x"),
+        (
+            applied,
+            {"undurable_job_ids": ("x",)},
+            "a quorum to hold the new shares of jobs x, or `job delete` of those whose status names lost shares",
+        ),
         (
             applied,
             {"obsolete_workers": (0, 6), "obsolete_job_ids": ("x",)},

@@ -7,7 +7,9 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from coded_kmeans.api.records import encode_record
 from coded_kmeans.coordinator.state.catalog import CONFIGURATION_KEY
+from coded_kmeans.coordinator.state.cluster.suspects import SuspectRecord, format_suspect_key
 from coded_kmeans.errors import NotFoundError, RefusedError, UnavailableError
 from tests.simulation.reconfiguration import start_reconfigurable_cluster
 
@@ -302,3 +304,33 @@ def test_abandoned_retirement_releases_its_spare():
             cluster.call("admin", "replace_worker", 0)
         complete_change(cluster, cluster.start_command())
         assert cluster.call("admin", "replace_worker", 0).worker_indexes == set(range(1, 7))
+
+
+def test_leaving_workers_keep_their_shares_while_a_transferred_object_is_lost():
+    with start_reconfigurable_cluster(0, group_size=4, spare_count=4) as cluster:
+        (history := History(cluster, Random(0))).run_job()
+        with mock_members(range(4, 8)):
+            command = cluster.start_command(worker_count=8, fault_threshold=0, group_size=4)
+            cluster.run_until(lambda: cluster.signed.shape_number)
+        command.kill()
+        with cluster.stop_machines(cluster.workers[4:7]):
+            for disk in cluster.disks[4:7]:
+                disk.delete([name for name in disk.objects if "/labels-" in name])
+        cluster.deliver_configuration()
+        cluster.advance_time(20)
+        command = cluster.start_command(worker_count=4)
+        cluster.advance_time(40)
+        assert all(any("/labels-" in name for name in disk.objects) for disk in cluster.disks[:4])
+        assert "job delete" in cluster.messages[-1]
+        cluster.call("admin", "delete_job", history.kept_ids[0])
+        complete_change(cluster, command)
+        assert cluster.signed.retired_workers == (0, 1, 2, 3)
+
+
+def test_excluded_spare_joins_no_new_group():
+    with start_reconfigurable_cluster(0, group_size=4, spare_count=2) as cluster:
+        cluster.database.transact({}, {format_suspect_key(4): encode_record(SuspectRecord("excluded"))}, None)
+        cluster.restart_coordinators(cluster.save_store())
+        cluster.advance_time(5)
+        complete_change(cluster, cluster.start_command(group_size=5))
+        assert cluster.signed.shape.groups == ((0, 1, 2, 3, 5),)

@@ -42,6 +42,7 @@ class ReconfigurationStatus(Message, frozen=True, kw_only=True):
     """The workers that spares have replaced under the present shape."""
     usable_workers: tuple[int, ...]
     """Those that are responsive, can write, and are not excluded."""
+    excluded_workers: tuple[int, ...] = ()
     active_job_ids: tuple[str, ...]
     """Of the open and running jobs."""
     restartable_job_ids: tuple[str, ...]
@@ -54,7 +55,7 @@ class ReconfigurationStatus(Message, frozen=True, kw_only=True):
     incomplete_groups: tuple[int, ...]
     """The groups of the target shape in which fewer than a quorum hold every record and the audit log."""
     undurable_job_ids: tuple[str, ...]
-    """Of the jobs with a transferred object that is not lost, and that fewer than Q members hold."""
+    """Of the jobs with a transferred object that fewer than Q members hold."""
     obsolete_job_ids: tuple[str, ...]
     obsolete_workers: tuple[int, ...]
     """The responsive workers that can write and still have shares of other shapes, and the jobs of those shares."""

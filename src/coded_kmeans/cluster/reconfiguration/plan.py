@@ -15,6 +15,7 @@ from coded_kmeans.cluster.directory import describe_unusable_spares
 from coded_kmeans.cluster.inventory import Inventory
 from coded_kmeans.cluster.reconfiguration.roster import Roster, match_inventory, match_local_processes
 from coded_kmeans.coding.group import choose_groups
+from coded_kmeans.errors import InvalidInputError
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -105,9 +106,13 @@ def _describe_shape(shape: Shape) -> tuple[int, int, int, int]:
 
 
 def plan_change(
-    request: ChangeRequest, cluster: ClusterConfig, groups: Groups, former_members: Sequence[int]
+    request: ChangeRequest,
+    cluster: ClusterConfig,
+    groups: Groups,
+    former_members: Sequence[int],
+    excluded_workers: Sequence[int] = (),
 ) -> ChangePlan:
-    """Raise InvalidInputError if the requested cluster is invalid. A replaced worker joins no new group."""
+    """Raise InvalidInputError for an invalid request. Replaced workers and excluded spares get no position."""
     roster = request.match_processes(cluster)
     roster.cluster.validate()
     replaced_workers = {*former_members, *cluster.shape.replaced_workers}.difference(cluster.retired_workers)
@@ -115,14 +120,24 @@ def plan_change(
     coordinators = roster.cluster.coordinator_indexes
     kept_coordinators = roster.coordinators if roster.inventory else coordinators[: request.coordinator_count]
     leaving_coordinators = tuple(index for index in coordinators if index not in kept_coordinators)
-    workers = [each for each in roster.cluster.worker_indexes if each not in {*leaving_workers, *replaced_workers}]
+    omitted_workers = {*leaving_workers, *replaced_workers}
+    target_members = cluster.target_shape.members if cluster.target_shape else ()
+    excluded_spares = sorted(
+        set(excluded_workers).difference(omitted_workers, cluster.retired_workers, target_members, *groups)
+    )
+    workers = sorted(set(roster.cluster.worker_indexes).difference(omitted_workers, excluded_spares))
     keeps_members = set(workers).issuperset(sum(groups, ()))
     sizes = _choose_sizes(request, roster, workers, keeps_members)
     if sizes == _describe_shape(cluster.shape) and keeps_members:
         return ChangePlan(
             roster, leaving_workers, leaving_coordinators, None, _list_spare_warnings(roster.cluster, groups, workers)
         )
-    target_groups, warnings = _assign_target(roster, workers, sizes)
+    try:
+        target_groups, warnings = _assign_target(roster, workers, sizes)
+    except InvalidInputError as error:
+        if not excluded_spares:
+            raise
+        raise InvalidInputError(f"{error}; the excluded spares {excluded_spares} count once readmitted") from None
     successor = roster.cluster.add_target(*sizes[:2], target_groups, sorted(replaced_workers))
     successor.validate()
     target, signed_target = successor.target_shape, cluster.target_shape

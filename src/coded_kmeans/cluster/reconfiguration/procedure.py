@@ -76,7 +76,7 @@ class Reconfiguration:
             groups = tuple(tuple(set(members) - retired) for members in cluster.shape.groups)
             check_all_steps(self.request, cluster, groups, ())
             return plan_change(self.request, cluster, groups, ()), []
-        check_all_steps(self.request, session.cluster, status.groups, status.former_members)
+        check_all_steps(self.request, session.cluster, status.groups, status.former_members, status.excluded_workers)
         plan = self._plan_change(status)
         return plan, await self._list_missing_consents(plan, status)
 
@@ -112,7 +112,9 @@ class Reconfiguration:
         return status
 
     def _plan_change(self, status: ReconfigurationStatus) -> ChangePlan:
-        return plan_change(self.request, self.session.cluster, status.groups, status.former_members)
+        return plan_change(
+            self.request, self.session.cluster, status.groups, status.former_members, status.excluded_workers
+        )
 
     async def _list_missing_consents(self, plan: ChangePlan, status: ReconfigurationStatus) -> list[str]:
         """A lower T needs every holder that can upload, and every one that has an upload in a retained job."""

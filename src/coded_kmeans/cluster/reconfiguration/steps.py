@@ -84,7 +84,10 @@ def _wait_for_transfer(cluster: ClusterConfig, target: Shape, status: Reconfigur
 def _wait_for_deletions(plan: ChangePlan, status: ReconfigurationStatus) -> Waiting | None:
     """A leaving worker deletes all of its shares when it retires, whether or not a coordinator has seen them."""
     if plan.leaving_workers and status.undurable_job_ids:
-        return Waiting(f"a quorum to hold the new shares of jobs {_format_names(status.undurable_job_ids)}")
+        return Waiting(
+            f"a quorum to hold the new shares of jobs {_format_names(status.undurable_job_ids)}, "
+            "or `job delete` of those whose status names lost shares"
+        )
     if workers := sorted(set(status.obsolete_workers).difference(plan.leaving_workers)):
         return Waiting(f"workers {workers} to delete earlier shares of jobs {_format_names(status.obsolete_job_ids)}")
     return None
@@ -120,11 +123,15 @@ def find_successor(cluster: ClusterConfig, plan: ChangePlan) -> ClusterConfig | 
 
 
 def check_all_steps(
-    request: ChangeRequest, cluster: ClusterConfig, groups: Groups, former_members: Sequence[int]
+    request: ChangeRequest,
+    cluster: ClusterConfig,
+    groups: Groups,
+    former_members: Sequence[int],
+    excluded_workers: Sequence[int] = (),
 ) -> None:
     """Raise InvalidInputError unless every configuration of the change is valid, and can be planned from."""
     for _ in range(MAXIMUM_STEP_COUNT + 1):
-        plan = plan_change(request, cluster, groups, former_members)
+        plan = plan_change(request, cluster, groups, former_members, excluded_workers)
         has_other_processes = plan.roster.cluster != cluster
         successor = plan.roster.cluster.create_successor() if has_other_processes else find_successor(cluster, plan)
         if successor is None:

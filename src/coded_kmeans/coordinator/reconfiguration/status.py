@@ -72,17 +72,14 @@ def get_reconfiguration_status(context: Context, table: RecordTable) -> Reconfig
         groups=view.placement.groups,
         former_members=tuple(index for _, index in view.placement.former_members),
         usable_workers=tuple(sorted(set(writable).difference(context.suspects.excluded_workers))),
+        excluded_workers=tuple(sorted(context.suspects.excluded_workers)),
         active_job_ids=tuple(job_id for job_id, each in view.jobs.items() if each.job.state in ("open", "running")),
         restartable_job_ids=tuple(job_id for job_id, each in view.jobs.items() if _is_restartable(each)),
         holders=tuple(sorted({manifest.holder for each in view.jobs.values() for manifest in each.manifests})),
         untransferred_job_ids=tuple(list_untransferred_jobs(context)) if cluster.target_shape else (),
         damaged_job_ids=tuple(list_damaged_jobs(context)),
         incomplete_groups=_list_incomplete_groups(context, table),
-        undurable_job_ids=tuple(
-            job_id
-            for job_id, each in view.jobs.items()
-            if not context.lost_objects.issuperset(list_undurable_objects(context, each))
-        ),
+        undurable_job_ids=tuple(job_id for job_id, each in view.jobs.items() if list_undurable_objects(context, each)),
         obsolete_job_ids=tuple(obsolete_shares),
         obsolete_workers=tuple(iterate_bitmap(functools.reduce(operator.or_, obsolete_shares.values(), 0))),
     )
