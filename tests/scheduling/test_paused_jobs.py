@@ -34,7 +34,7 @@ class DrivenGroup:
         self.context = mock.Mock(stalls={}, **{"view.jobs": jobs, "suspects.excluded_workers": set()})
         self.context.list_usable_workers.return_value = range(GROUP.size)
         self.context.cluster.batch_budget_bytes = self.context.cluster.worker_memory_budget_bytes = 2**30
-        self.context.describe_suspects.return_value = ""
+        self.context.cluster.group, self.context.describe_suspects.return_value = GROUP, ""
         self.context.registry.location_bitmaps = dict.fromkeys(jobs, ALL_WORKERS)
         link = mock.Mock(
             heartbeat=mock.Mock(connected_peers=encode_bitmap(ALL_WORKERS), missing_lane_peers=b"", silent_peers=b"")
@@ -85,6 +85,19 @@ def test_tasks_that_keep_failing_release_their_slots(kind):
         assert await group.count_attempts_after(0.75) == {"paused": SLOT_COUNT}
 
     run_in_virtual_time(run_jobs())
+
+
+def test_stall_without_missing_messages_names_the_failing_links():
+    async def run_jobs():
+        group = DrivenGroup("assign", failing_job_id="paused")
+        peers = encode_bitmap(ALL_WORKERS & ~0b100)
+        heartbeat = mock.Mock(connected_peers=peers, missing_lane_peers=b"", silent_peers=b"")
+        group.context.registry.links[1] = mock.Mock(heartbeat=heartbeat)
+        group._driver._has_avoidable_link = lambda *_: False
+        await group.count_attempts_after(3)
+        return {each.reason for each in group.context.stalls.values()}
+
+    assert run_in_virtual_time(run_jobs()) == {"group 0 cannot agree: 1 links between workers fail, such as 1 -> 2"}
 
 
 def limit_file_size(cluster, worker_index, byte_count):
