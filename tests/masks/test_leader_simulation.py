@@ -1,5 +1,7 @@
 """Jobs with leader masks in the seeded simulation: lost and paused leaders, in a preparation and in a batch."""
 
+from collections import defaultdict
+
 import numpy as np
 import pytest
 
@@ -84,24 +86,37 @@ def test_spare_leaders_take_over_the_slices_of_s_lost_leaders(leaders):
 
 
 def test_batch_that_runs_out_of_leaders_is_the_only_one_without_masks(monkeypatch, leaders):
-    """One leader is lost, and one pauses until the second spare leader begins. The first spare one is then lost."""
+    """One leader is lost, and one pauses until the second spare leader begins. The lost one's successor is then lost.
+
+    Without PAUSED_LEADER_SECONDS, a late heartbeat may use a spare before the faults. So the slices select the leaders.
+    """
     monkeypatch.setattr(leader_runs, "PAUSED_LEADER_SECONDS", 0.0)
+    slice_leaders, lead_run = defaultdict(list), _Runner._lead_run
+
+    def record_slice(runner, run_id):
+        if runner._program.schedule == "single epoch":
+            slice_leaders[runner._slice_indexes[run_id]].append(run_id)
+        return lead_run(runner, run_id)
+
+    monkeypatch.setattr(_Runner, "_lead_run", record_slice)
 
     def kill_worker(cluster, position):
         cluster.workers[position].kill()
         cluster.scheduler.call_later(20.0, cluster.workers[position].start)
 
-    def kill_spare_leader(cluster):
+    def kill_spare_leader(cluster, lost_leaders, paused_leader):
         if len(leaders) < SLICE_COUNT + 2:
-            cluster.scheduler.call_later(0.001, kill_spare_leader, cluster)
+            cluster.scheduler.call_later(0.001, kill_spare_leader, cluster, lost_leaders, paused_leader)
         else:
-            kill_worker(cluster, leaders[SLICE_COUNT])
-            cluster.workers[leaders[1]].loop.resume()
+            _, spare_leader = lost_leaders
+            kill_worker(cluster, spare_leader)
+            cluster.workers[paused_leader].loop.resume()
 
     def stop_leaders(cluster):
-        kill_worker(cluster, leaders[0])
-        cluster.workers[leaders[1]].loop.pause()
-        kill_spare_leader(cluster)
+        lost_leaders, [paused_leader], *_ = (each for each in slice_leaders.values() if len(each) == 1)
+        kill_worker(cluster, lost_leaders[0])
+        cluster.workers[paused_leader].loop.pause()
+        kill_spare_leader(cluster, lost_leaders, paused_leader)
 
     scenario = create_leader_scenario(1, latency_seconds=0.1)
     run = MaskedRun(scenario, prepare_cluster=call_at_stage(stop_leaders, "argmin"))
