@@ -186,9 +186,10 @@ def test_retired_worker_without_a_key_stops_no_start_and_repeats_a_failed_deleti
         (directory / "data").write_text("This file cannot be opened as a directory.")
         cluster.runner.run_command("cluster", "reconfigure", cluster.directory, "--workers", 4)
         (directory / "identity.key").unlink()
-        for has_marker in (True, False):  # A host that is installed from its bundle has none.
-            if not has_marker:
-                (directory / "retired").unlink()
+        marker_path = directory / "retired"
+        # A host that is installed from its bundle has no marker. That of release 0.5.0 is empty.
+        for change_marker in (lambda: None, marker_path.unlink, lambda: marker_path.write_text("")):
+            change_marker()
             caplog.clear()
             cluster.launcher.start(detach=False)
             assert "retired worker 0 has not deleted its shares" in caplog.text

@@ -23,6 +23,8 @@ FORMAT_VERSION = 1
 STORED_SUFFIX = ".stored"
 DATA_FILE_NAME = f"config{STORED_SUFFIX}"
 RETIRED_FILE_NAME = "retired"
+ERASED_CONTENT = b"erased\n"
+"""Of that file. Release 0.5.0 left it empty, and deleted no share."""
 
 logger = logging.getLogger(__name__)
 
@@ -123,13 +125,13 @@ def list_active_configs(kind_directory: Path, retired_indexes: Collection[int]) 
 def mark_retired(process_directory: Path, has_shares: bool = False) -> None:
     """Keep `cluster up` from starting the process again, except to delete the shares that it may still have."""
     with contextlib.suppress(OSError):
-        write_file(process_directory / RETIRED_FILE_NAME, b"shares may remain\n" if has_shares else b"")
+        write_file(process_directory / RETIRED_FILE_NAME, b"shares may remain\n" if has_shares else ERASED_CONTENT)
 
 
 def is_erased(process_directory: Path) -> bool:
     """Return whether the process is marked as retired, and has no share left to delete."""
     path = process_directory / RETIRED_FILE_NAME
-    return path.exists() and not path.stat().st_size
+    return path.exists() and path.read_bytes() == ERASED_CONTENT
 
 
 def write_configuration_file(path: Path, index: int, configuration: Configuration, signed: bytes = b"") -> None:
