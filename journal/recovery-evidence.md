@@ -71,7 +71,18 @@ On release 0.5.0, with only the requests and faults given:
 These are the causes of the six histories, and not their exact schedules. The group of 6 is outside the bounds. The requests and faults of each row were chosen with the bugs in mind, but
 random histories of two steps over all of them found the first cause after 19 s too.
 
-On the fixed code, see the end of this file.
+On the fixed code, each run with a snapshot of the source on the way to the release:
+
+| Search | Steps, recoveries | CPU seconds | Violations |
+|---|---|---|---|
+| All histories of two steps with `none create delete withdraw` and `standby rollback empty` | 1,564, 6,134 | 374 | 0 |
+| Random histories of three steps, with all requests, faults and a lost disk | 507, 16,919 | 903 | 0 |
+| The same with four steps | 176, 6,135 | 332 | 0 |
+| Two groups, random histories of two steps | 60, 3,135 | 213 | 0 |
+
+An earlier run of three steps reported one history, in which the checker had not allowed for an upload that follows its withdrawal. So the search found no new bug. It has no partition between
+coordinators and no unreadable record, and it missed two regressions of this change which need those: [one](bugs/partitioned-coordinator-ends-activations.md) that an independent test found, and one in which a spare
+became unverified while its volume was still being read, which an existing test found.
 
 ## The status of a closed job
 

@@ -323,3 +323,18 @@ def test_confirmed_deletion_blocks_no_list_while_no_disk_can_store_the_generatio
             cluster.call("admin", "cancel_job", job_id)
         cluster.restart_coordinators(cluster.save_store())
         assert [each.job_id for each in cluster.call("admin", "list_jobs")] == [job_id]
+
+
+def test_coordinator_that_reaches_only_an_unverified_worker_ends_no_activation():
+    with start_recovery_cluster(group_size=4, coordinator_count=2) as cluster:
+        job_id, (first, second) = cluster.create_job("ab"), cluster.coordinators
+        store_only_on_first_worker(cluster, "b", "withdraw_upload", job_id, "rows")
+        cluster.fabric.latency_seconds = 0.05
+        with cluster.block_links([first], cluster.workers[:1]), cluster.block_links([second], cluster.workers[1:]):
+            for machine in (cluster.workers[0], second):
+                machine.start()
+            cluster.advance_time(8)
+            first.start()
+            cluster.advance_time(10)
+            cluster.call("admin", "seal_job", job_id)
+        cluster.assert_result(job_id, "ab")

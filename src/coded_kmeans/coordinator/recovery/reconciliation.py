@@ -191,7 +191,7 @@ class Recovery:
                 await view.refresh()
                 return Outcome.REFRESHED
             case machine.Compare(counts_reports):
-                workers = self._collect_reports() if counts_reports else 0
+                workers = self._collect_reports() & ~table.find_deferred_workers() if counts_reports else 0
                 is_known = not (workers and self._reconciler.list_awaited_workers(workers, view.generation))
                 return Compared(workers, table.list_divergent_records(), view.version, has_known_placement=is_known)
             case machine.Recheck(Compared(_, records) as comparison, view_state):
@@ -258,7 +258,8 @@ class Recovery:
         copies = self._table.list_unconfirmed_copies()
         responsive = context.registry.get_responsive_bitmap(list(context.registry.links))
         unverified = self._table.find_unverified_workers(generation) & responsive
-        outdated_jobs = self._table.list_outdated_jobs(unverified & ~build_bitmap(copies))
+        deferred = self._table.find_deferred_workers()
+        outdated_jobs = self._table.list_outdated_jobs(unverified & ~build_bitmap(copies) & ~deferred)
         # Such a worker receives no record that would replace an unreadable one, and its own copies count for nothing.
         unreadable = context.get_unread_record_bitmap() & unverified
         unreadable *= self._state.agreement == Agreement.QUORUM
@@ -271,7 +272,7 @@ class Recovery:
             for version, workers in outdated_jobs.items():
                 for index in iterate_bitmap(workers):
                     self.publisher.replace_job_record(index, version)
-        pending = functools.reduce(operator.or_, outdated_jobs.values(), build_bitmap(copies))
+        pending = functools.reduce(operator.or_, outdated_jobs.values(), build_bitmap(copies) | deferred)
         verified = machine.trust_workers(generation, responsive & ~pending & self._collect_reports())
         if (verified := replace(verified, cluster_id=context.cluster.cluster_id)) != generation:
             await self._write_generation(verified)

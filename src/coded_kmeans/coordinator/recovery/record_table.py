@@ -156,7 +156,7 @@ class RecordTable:
     def find_stale_workers(self) -> int:
         """Return the bitmap of the unverified workers whose divergent records cannot have been confirmed or shown.
 
-        Only those are omitted from a comparison, so every report still counts (docs/metadata.md, "Evidence").
+        A comparison omits their records, and their reports still count (docs/metadata.md, "Evidence").
         """
         context, generation = self._context, self._context.view.generation
         if not (workers := self.find_unverified_workers(generation)):
@@ -178,6 +178,22 @@ class RecordTable:
                 if difference in _DIVERGENCES and compute_version_id(version) not in rejected_ids:
                     workers &= ~self.get_replicas(version)
         return workers
+
+    def find_deferred_workers(self) -> int:
+        """Return the other unverified workers with a divergent record, unless this coordinator could reconcile.
+
+        They count as absent. Another coordinator may be about to establish the generation without them.
+        """
+        context = self._context
+        workers = self.find_unverified_workers(context.view.generation)
+        if not workers or context.contains_quorums(context.find_reportable_workers()):
+            return 0
+        return functools.reduce(
+            operator.or_, self.find_divergent_scopes(workers & ~self.find_stale_workers()).values(), 0
+        )
+
+    def _find_compared_workers(self) -> int:
+        return ~(self.find_stale_workers() | self.find_deferred_workers())
 
     def _classify_cluster_record(self, kind: str, suffix: str) -> Difference:
         view = self._context.view
@@ -252,13 +268,13 @@ class RecordTable:
     def find_divergent_scopes(self, workers: int | None = None) -> dict[str, int]:
         """Return the replicas of conflicting or missing records by scope, among `workers` or the trusted ones."""
         context = self._context
-        workers = ~self.find_stale_workers() if workers is None else workers
+        workers = self._find_compared_workers() if workers is None else workers
         bitmaps = {scope: self._compare_scope(scope)[1] & workers for scope in context.registry.record_bitmaps}
         return {scope: bitmap for scope, bitmap in bitmaps.items() if bitmap}
 
     def list_divergent_records(self) -> dict[str, frozenset[RecordVersion]]:
         """Return all records of the trusted workers for each scope in which one of them is conflicting or missing."""
-        records, trusted = self._context.registry.record_bitmaps, ~self.find_stale_workers()
+        records, trusted = self._context.registry.record_bitmaps, self._find_compared_workers()
         return {
             scope: frozenset(version for version, bitmap in records[scope].items() if bitmap & trusted)
             for scope in self.find_divergent_scopes(trusted)
@@ -268,7 +284,7 @@ class RecordTable:
         """Return whether the coordinator may change the workers' objects of `scope` according to its view."""
         view = self._context.view
         workers = self._compare_scope(scope)[1] | self._compare_scope(CLUSTER_SCOPE)[1]
-        return view.is_reconciled and not (workers and workers & ~self.find_stale_workers())
+        return view.is_reconciled and not (workers and workers & self._find_compared_workers())
 
     def list_unconfirmed_copies(self) -> dict[int, dict[str, str]]:
         """Return by worker the digests of the outvoted records, and of those that a reconciliation has omitted.
