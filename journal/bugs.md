@@ -114,6 +114,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [One slow worker got an upload refused that was complete 10 s before the cutoff](bugs/slow-worker-delays-commit-past-cutoff.md) |
 | partly fixed | [A loss of the store dropped a complete upload that awaited its commit](bugs/store-loss-drops-uncommitted-upload.md) |
 | fixed | [With E = 0, a worker that repeated a wrong dealing got a valid upload refused](bugs/wrong-free-coordinate-gets-upload-refused.md) |
+| fixed | [Old workers erased their shares although the new ones were lost](bugs/retirement-ignores-lost-new-shares.md) |
 
 ## Wrong answer
 
@@ -266,6 +267,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [After the upgrade, `participate` accepted the previous export in another row order](bugs/upgrade-accepts-stale-export.md) |
 | fixed | [Withdrawn outcome flags entered a replacement job](bugs/withdrawn-flags-join-replacement-job.md) |
 | fixed | [A coordinator's wrong clock removed the finish estimate, or made it an hour late](bugs/wrong-clock-falsifies-finish-estimate.md) |
+| fixed | [Later jobs inherited the creation time of a fast clock](bugs/later-jobs-inherit-wrong-creation-time.md) |
 
 ## Leak
 
@@ -315,6 +317,8 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [The documents had a holder share a directory with its private estimates](bugs/shared-download-has-private-estimates.md) |
 | given up | [A chain still reveals rows through sums over clusters, small edits and new names](bugs/sums-over-clusters-reveal-a-row.md) |
 | fixed for the shift of each center | [Consecutive warm starts reveal a row that no holder has changed](bugs/warm-start-reveals-unchanged-row.md) |
+| fixed | [One start without the volume disabled the check of `data_directory`](bugs/absent-volume-disables-bundle-guard.md) |
+| fixed | [The `retired` marker of release 0.5.0 counted as proof of a deletion](bugs/earlier-marker-counts-as-erased.md) |
 
 ## Hang or crash
 
@@ -472,6 +476,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [Two coordinators admitted two uploads of which the disks fit one](bugs/two-coordinators-overfill-disks.md) |
 | fixed | [Concurrent uploads were admitted one at a time](bugs/uploads-queue-behind-each-other.md) |
 | fixed | [A wrong path in one `config.toml` keeps the host's other processes stopped](bugs/wrong-path-stops-whole-host.md) |
+| fixed | [New groups included an excluded spare, and the command waited for it](bugs/excluded-spare-blocks-new-groups.md) |
 
 ## False refusal
 
