@@ -1,4 +1,4 @@
-"""Recoveries that undo a change, lose an audit entry, show an earlier state or never end."""
+"""Recoveries that undo a change, lose an audit entry or show an earlier state."""
 
 import contextlib
 from unittest import mock
@@ -12,8 +12,6 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.audit import format_time_key
 from coded_kmeans.coordinator.state.catalog import AUDIT_PREFIX
 from coded_kmeans.errors import UnavailableError
-from coded_kmeans.net.interface import Identity
-from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from tests.simulation.cluster import EPOCH_SECONDS
 from tests.simulation.recovery import start_recovery_cluster
 from tests.simulation.test_audit_log import (
@@ -107,22 +105,3 @@ def test_2_s_plus_1_workers_that_missed_a_replacement_show_no_earlier_state_afte
             machine.start()
         with contextlib.suppress(UnavailableError):
             assert cluster.get_status(job_id).state == "cancelled"
-
-
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="journal/bugs/spare-revocation-ends-generations.md")
-def test_coordinator_that_reaches_only_a_spare_with_an_unconfirmed_revocation_blocks_no_job():
-    with start_recovery_cluster(group_size=4, spare_count=1, coordinator_count=2) as cluster:
-        job_id, (first, second) = cluster.create_job(), cluster.coordinators
-        with cluster.stop_machines(cluster.workers[:4]):
-            with contextlib.suppress(UnavailableError):
-                cluster.call("admin", "add_revocations", [compute_identity_revocation_id(Identity("holder", "c"))])
-            assert cluster.count_copies("revocation-") == 1
-            for machine in cluster.coordinators:
-                machine.kill()
-            cluster.advance_time(6)
-            cluster.load_store(cluster.empty_store)
-        with cluster.block_links([first], cluster.workers[4:]), cluster.block_links([second], cluster.workers[:4]):
-            for machine in cluster.coordinators:
-                machine.start()
-            cluster.advance_time(10)
-            cluster.call("admin", "seal_job", job_id)

@@ -338,3 +338,22 @@ def test_coordinator_that_reaches_only_an_unverified_worker_ends_no_activation()
             cluster.advance_time(10)
             cluster.call("admin", "seal_job", job_id)
         cluster.assert_result(job_id, "ab")
+
+
+def test_coordinator_that_reaches_only_a_spare_with_an_unconfirmed_revocation_blocks_no_job():
+    with start_recovery_cluster(group_size=4, spare_count=1, coordinator_count=2) as cluster:
+        job_id, (first, second) = cluster.create_job(), cluster.coordinators
+        with cluster.stop_machines(cluster.workers[:4]):
+            with pytest.raises(UnavailableError):
+                cluster.call("admin", "add_revocations", [compute_identity_revocation_id(Identity("holder", "c"))])
+            assert cluster.count_copies("revocation-") == 1
+            for machine in cluster.coordinators:
+                machine.kill()
+            cluster.advance_time(6)
+            cluster.load_store(cluster.empty_store)
+        with cluster.block_links([first], cluster.workers[4:]), cluster.block_links([second], cluster.workers[:4]):
+            for machine in cluster.coordinators:
+                machine.start()
+            cluster.advance_time(10)
+            cluster.call("admin", "seal_job", job_id)
+            assert cluster.count_copies("revocation-") == 5

@@ -6,11 +6,12 @@ import logging
 import operator
 import secrets
 import weakref
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
 from coded_kmeans.api.control import DeleteRecords
+from coded_kmeans.api.record_versions import RecordVersion
 from coded_kmeans.api.records import CLUSTER_SCOPE, list_revocation_ids
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery import machine
@@ -24,8 +25,10 @@ from coded_kmeans.coordinator.state.catalog import (
     GENERATION_KEY,
     JOB_PREFIX,
     PLACEMENT_KEY,
+    REVOCATION_PREFIX,
     TOMBSTONE_PREFIX,
     Generation,
+    encode_records,
 )
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
 from coded_kmeans.coordinator.state.request_fences import check_request_session
@@ -195,6 +198,8 @@ class Recovery:
                 is_known = not (workers and self._reconciler.list_awaited_workers(workers, view.generation))
                 return Compared(workers, table.list_divergent_records(), view.version, has_known_placement=is_known)
             case machine.Recheck(Compared(_, records) as comparison, view_state):
+                if view_state == "reloaded" and not context.contains_quorums(context.find_reportable_workers()):
+                    await self._write_revocations(records.get(CLUSTER_SCOPE, ()))
                 view.invalidate(records if view_state == "reloaded" else ())
                 await view.refresh()
                 records = {scope: each for scope, each in records.items() if table.is_divergent(scope, each)}
@@ -224,6 +229,13 @@ class Recovery:
                 await self._verify_workers()
                 return Outcome.NOTHING_PENDING
         raise AssertionError(f"instruction {instruction} has no executor")
+
+    async def _write_revocations(self, versions: Iterable[RecordVersion]) -> None:
+        """A revocation needs no quorum, and the coordinator that could reconcile may not reach its only holder."""
+        view = self._context.view
+        revocation_ids = set(list_revocation_ids(each.name for each in versions)).difference(view.revocation_ids)
+        values = encode_records({REVOCATION_PREFIX + each: True for each in sorted(revocation_ids)})
+        await self._context.catalog.write_in_chunks({GENERATION_KEY: view.generation_revision}, values)
 
     async def _write_generation(self, generation: Generation) -> bool:
         conditions = {GENERATION_KEY: self._context.view.generation_revision}
