@@ -103,6 +103,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A cancelled job's validated upload was lost with the store](bugs/cancelled-job-loses-validated-upload.md) |
 | fixed | [A change of the groups undid a confirmed replacement](bugs/change-of-groups-undoes-replacement.md) |
 | fixed | [The closing refused a complete upload whose workers' reports were delayed](bugs/closing-ignores-delayed-inventories.md) |
+| fixed | [The closing's wait for one upload dropped another, complete one](bugs/closing-wait-drops-other-upload.md) |
 | fixed | [Manifests of partitions disabled that of the whole export](bugs/nearer-manifest-hides-lost-partition.md) |
 | fixed | [A power loss empties certificates and configuration files](bugs/power-loss-empties-configuration.md) |
 | fixed | [Uploads that were complete before the cutoff were refused, because their commits were queued](bugs/queued-commit-misses-cutoff.md) |

@@ -165,6 +165,32 @@ def test_paused_worker_delays_the_closing_only_if_its_share_decides(blocked_coun
         cluster.assert_result(job_id, "a")
 
 
+@pytest.mark.parametrize("is_restarted", [False, True], ids=["running", "restarted"])
+@pytest.mark.parametrize(("last_share_seconds", "holders"), [(-1.5, "ab"), (0.2, "a")], ids=["timely", "late"])
+def test_commit_does_not_time_out_while_the_closing_waits_for_another_upload(last_share_seconds, holders, is_restarted):
+    """Worker 3 is down, and only its report could complete the upload of c. The clients' timeout is 10 s."""
+    with start_recovery_cluster() as cluster:
+        job_id, cutoff_time = create_job(cluster)
+        cluster.workers[3].kill()
+        with cluster.block_links([cluster.client_machines["c"]], cluster.workers[:1]), delay_commits():
+            abandoned_upload = start_upload(cluster, job_id, "c")
+            advance_to(cluster, cutoff_time - 3)
+            abandoned_upload.cancel()
+            cluster.workers[1].loop.pause()
+            upload = start_upload(cluster, job_id)
+            advance_to(cluster, cutoff_time + last_share_seconds)
+            cluster.workers[1].loop.resume()
+            advance_to(cluster, cutoff_time + 1)
+        advance_to(cluster, cutoff_time + 6)
+        with create_outage(cluster, "coordinators" if is_restarted else "none"):
+            cluster.advance_time(1)
+        advance_to(cluster, cutoff_time + 30)
+        assert cluster.read_job(job_id).accepts_uploads
+        with nullcontext() if "b" in holders else pytest.raises(RefusedError, match="is sealed"):
+            get_result(cluster, upload)
+        cluster.assert_result(job_id, holders)
+
+
 @pytest.mark.parametrize("store", ["empty", "before the commit"])
 def test_committed_upload_needs_no_second_commit_after_a_loss_of_the_store(store):
     """The workers have copies of both of its states."""

@@ -38,7 +38,8 @@ from coded_kmeans.coordinator.recovery.machine import Agreement
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.request_fences import format_job_fence_key, get_revision
-from coded_kmeans.errors import CodedKMeansError, PermissionDeniedError, UnavailableError
+from coded_kmeans.coordinator.state.uploads.cutoff import ClosingPendingError
+from coded_kmeans.errors import BusyError, CodedKMeansError, PermissionDeniedError, UnavailableError
 from coded_kmeans.net.interface import Buffer, Connection, Identity
 from coded_kmeans.service.current_configuration import CurrentConfiguration
 
@@ -180,7 +181,10 @@ class RequestHandler:
             case "holder", BeginUpload() as upload:
                 return await self._uploads.begin_upload(peer.name, upload)
             case "holder", CommitUpload() as commit:
-                return await self._uploads.commit_upload(peer.name, commit)
+                try:
+                    return await self._uploads.commit_upload(peer.name, commit)
+                except ClosingPendingError as error:  # The wait can exceed the client's timeout.
+                    raise BusyError(str(error)) from error
             case "holder", ListUploads(job_id):
                 return list_own_uploads(await self._jobs.get_progress(job_id), peer)
             case "holder", WithdrawUpload() as withdrawal:

@@ -19,6 +19,10 @@ INVENTORY_TIMEOUT_SECONDS = 60.0
 """How long after the cutoff a silent worker is awaited, if its shares decide whether an upload was complete."""
 
 
+class ClosingPendingError(UnavailableError):
+    """The closing waits for workers' reports. INVENTORY_TIMEOUT_SECONDS bounds that wait."""
+
+
 def _find_quorum_time(context: Context, group_index: int, name: str) -> float:
     """Return an upper bound of the event loop's time at which Q members had stored the staged object `name`."""
     times = sorted(context.registry.get_store_time(index, name) for index in context.get_members(group_index))
@@ -84,7 +88,7 @@ def list_timely_stagings(context: Context, job: JobRecord, stagings: Iterable[St
                 break
         else:
             if awaited_workers:
-                raise UnavailableError(
+                raise ClosingPendingError(
                     f"the cutoff has passed, and workers {sorted(awaited_workers)} have not reported yet whether an "
                     "upload was complete"
                 )
