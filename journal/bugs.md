@@ -325,7 +325,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
-| open | [A coordinator that reaches only a spare with an unconfirmed revocation ends every generation](bugs/spare-revocation-ends-generations.md) |
+| fixed | [A coordinator that reaches only a spare with an unconfirmed revocation ends every generation](bugs/spare-revocation-ends-generations.md) |
 | fixed | [A coordinator that reached only an unverified worker ended every activation](bugs/partitioned-coordinator-ends-activations.md) |
 | open | [An unanswered DNS query for one etcd host delays the start of the others](bugs/unanswered-lookup-delays-etcd-start.md) |
 | given up | [An upgraded coordinator ended a coordinator of the earlier release](bugs/earlier-release-shares-store.md) |
