@@ -27,6 +27,7 @@ Each file records one design decision: the problem, the options with their figur
 - [full-size-slices.md](full-size-slices.md): Slices with 600 million rows on 300 machines, against the targets
 - [full-size-table.md](full-size-table.md): Where the time goes with 600 million rows on 300 machines, and with 150 workers at eight sites
 - [full-size-repeat.md](full-size-repeat.md): Release 0.5.0 with 600 million rows on 300 machines, and on 20 machines with eight cores
+- [release-0-6-costs.md](release-0-6-costs.md): What the fixes of release 0.6.0 cost together, against 0.5.0
 - [earlier-performance.md](earlier-performance.md): The measured figures of releases 0.1.0 to 0.4.0
 - [scaling-with-slices.md](scaling-with-slices.md): Four groups on 664 machines against one, beside plain TCP
 - [direct-conversion.md](direct-conversion.md): Converting the scores of slices that have no stored masks

@@ -581,3 +581,4 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [PowerShell's manifest of one file was refused](bugs/single-file-entry-is-refused.md) |
 | fixed | [A small previous job of the same name made the next one refuse ordinary uploads](bugs/small-expected-row-count-limits-uploads.md) |
 | fixed | [`certificate install` refused a UTF-16 file with an obscure error](bugs/utf16-certificate-is-refused.md) |
+| fixed | [A new key replaces a symbolic link, and its certificate does not](bugs/new-key-splits-linked-credentials.md) |

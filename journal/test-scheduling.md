@@ -119,3 +119,13 @@ CI now has 8 cores and 90 minutes. The phases above are about 60,000 core-second
 
 The question for one machine with 32 cores: how long does each test take with its usual share of the CPU, and so which tests cannot stay in CI?
 The same machine then answers whether those tests pass on the changed code.
+
+On an AMD EPYC, the tests outside `tests/faults` summed to 32,453 s, of which the privacy audit had 12,066 and the seeded schedules 2,211. The 106 fault tests took 920 s on all 32 cores.
+
+| Option | Result |
+|---|---|
+| Run everything, fewer at once | The cores were already full, so it is predicted to exceed the limit. |
+| Fewer seeds, errors or coalitions | Rejected: it weakens the tests. |
+| A `large` marker on whole campaigns and audits, which `make test-all` runs on 32 cores | Chosen. No test changes, and each keeps its share of the CPU. Two histories and the shorter audits stay in CI. |
+
+The simulations of `tests/starts` and `tests/transfers` moved beside the cluster tests, at the lowest priority. The cost is that CI alone no longer runs most histories and schedules.

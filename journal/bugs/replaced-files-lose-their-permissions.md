@@ -7,4 +7,4 @@ State: fixed. Harm: false refusal.
 - **Cause:** An atomic replacement kept at most the owner, and public state had the mode 0600.
 - **Fix:** A replaced file keeps its owner and mode, a new key gets those of the old one, and a client's saved configuration and consent are readable. An ACL is not kept.
 - **Cost:** None.
-- **Test:** The last two tests of `tests/storage/test_durable_files.py` failed before the fix. The finder's three scripts pass.
+- **Test:** The two tests with `private_umask` in `tests/storage/test_durable_files.py` failed before the fix. The finder's three scripts pass.

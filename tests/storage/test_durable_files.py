@@ -96,3 +96,16 @@ def test_new_key_and_certificate_keep_the_owner_and_the_permissions(tmp_path, pr
     install_certificates(profile, tmp_path / "issued")
     statuses = [profile.with_suffix(suffix).stat() for suffix in (".key", ".crt", ".key.fingerprint-v1")]
     assert [(each.st_uid, each.st_gid, stat.S_IMODE(each.st_mode)) for each in statuses] == [(65534, 65533, 0o640)] * 3
+
+
+def test_new_key_and_certificate_replace_the_targets_of_their_links(tmp_path):
+    directory = tmp_path / "cluster"
+    initialize_cluster(directory, worker_count=4, privacy_threshold=1, fault_threshold=1, holders=["north"])
+    profile, previous_contents = directory / "profiles/north.toml", {}
+    for path in map(profile.with_suffix, (".key", ".crt")):
+        path.symlink_to(target := path.rename(tmp_path / path.name))
+        previous_contents[path] = target.read_bytes()
+    (tmp_path / "request").write_bytes(create_requests(profile, is_new_key=True))
+    (tmp_path / "issued").write_bytes(sign_requests(profile, tmp_path / "request", directory, 1))
+    install_certificates(profile, tmp_path / "issued")
+    assert all(path.is_symlink() and path.read_bytes() != content for path, content in previous_contents.items())

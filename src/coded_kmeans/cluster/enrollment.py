@@ -21,7 +21,7 @@ from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_key_revocation_id
 from coded_kmeans.net.signatures import read_redirected_file
 from coded_kmeans.service.configuration_file import list_active_configs
-from coded_kmeans.storage.files import rename_path, sync_directory, write_file, write_private_file
+from coded_kmeans.storage.files import sync_directory, write_file, write_private_file
 
 _REQUEST_PATTERN = re.compile(rb"-----BEGIN CERTIFICATE REQUEST-----.*?-----END CERTIFICATE REQUEST-----", re.DOTALL)
 
@@ -145,7 +145,10 @@ def install_certificates(target: Path, certificate_path: Path) -> list[Path]:
                 fingerprint_key = load_fingerprint_key(credential.private_key)
                 key_path = get_fingerprint_key_path(credential.private_key)
                 write_private_file(key_path, fingerprint_key, credential.private_key)
-            rename_path(credential.pending_key, credential.private_key)
+            key = credential.pending_key.read_bytes()
+            write_private_file(credential.private_key.resolve(), key, template=credential.pending_key)
+            credential.pending_key.unlink()
+            sync_directory(credential.pending_key.parent)
         write_file(credential.certificate.resolve(), certificate.public_bytes(Encoding.PEM))
     return replaced_paths
 
