@@ -127,8 +127,7 @@ def test_status_omits_a_commit_that_no_worker_holds(cluster):
         cluster.advance_time(1)
         status = cluster.get_status(job_id)
         assert (status.state, status.committed_iteration) == ("paused", 0)
-        [listed] = cluster.call("admin", "list_jobs")
-        assert replace(listed, estimated_finish=None) == replace(status, estimated_finish=None)
+        assert cluster.call("admin", "list_jobs") == [status]
     cluster.assert_result(job_id, "a")
 
 

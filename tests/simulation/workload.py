@@ -25,8 +25,6 @@ from tests.simulation.invariants import list_last_commit_objects, list_leaks, li
 POLL_SECONDS = 0.5
 PAUSE_REPORT_TIMEOUT_SECONDS = 10.0
 CONVERGENCE_TIMEOUT_SECONDS = 30.0
-MINIMUM_RUNNING_SECONDS = 5.0
-"""A rotating pause can last for all of that timeout. A worker's disk is overdue only once it has run for this long."""
 
 
 async def call_until_answered(operation, *arguments, **options):
@@ -354,22 +352,15 @@ class Workload:
 
     async def _wait_for_convergence(self):
         """Wait for repair and garbage collection, which have a timeout from the end of the last fault."""
-        start_time, root, workers = self._scheduler.now, self._root, self._cluster.workers
-        running_seconds = dict.fromkeys(range(len(workers)), 0.0) if root._scenario.mode == "rotation" else {}
+        start_time, root = self._scheduler.now, self._root
         while True:
             await wait_until(lambda: self._scheduler.now > root.injector.end_time and root._is_admin_idle)
             leaks = list_leaks(self._cluster) if self is root else []
             if not (problems := list_storage_differences(self._cluster, self.job_id) + leaks):
                 return
             elapsed_seconds = self._scheduler.now - max(start_time, root.injector.end_time)
-            paused_prefixes = tuple(
-                f"worker {index} " for index, seconds in running_seconds.items() if seconds < MINIMUM_RUNNING_SECONDS
-            )
-            is_paused = all(problem.startswith(paused_prefixes) for problem in problems)
-            assert elapsed_seconds < CONVERGENCE_TIMEOUT_SECONDS or is_paused, problems
+            assert elapsed_seconds < CONVERGENCE_TIMEOUT_SECONDS, problems
             await asyncio.sleep(POLL_SECONDS)
-            for index in running_seconds:
-                running_seconds[index] += 0.0 if workers[index].loop.is_paused else POLL_SECONDS
 
     async def _delete_job(self, client):
         """Nobody repeats a deletion that has taken effect."""
