@@ -116,6 +116,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | partly fixed | [A loss of the store dropped a complete upload that awaited its commit](bugs/store-loss-drops-uncommitted-upload.md) |
 | fixed | [With E = 0, a worker that repeated a wrong dealing got a valid upload refused](bugs/wrong-free-coordinate-gets-upload-refused.md) |
 | fixed | [Old workers erased their shares although the new ones were lost](bugs/retirement-ignores-lost-new-shares.md) |
+| fixed | [The closing's wait dropped a complete upload that was repeated](bugs/closing-wait-drops-repeated-upload.md) |
 
 ## Wrong answer
 
@@ -479,6 +480,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [Concurrent uploads were admitted one at a time](bugs/uploads-queue-behind-each-other.md) |
 | fixed | [A wrong path in one `config.toml` keeps the host's other processes stopped](bugs/wrong-path-stops-whole-host.md) |
 | fixed | [New groups included an excluded spare, and the command waited for it](bugs/excluded-spare-blocks-new-groups.md) |
+| fixed | [A signal during a process's start leaves a zombie](bugs/interrupted-spawn-leaves-zombie.md) |
 
 ## False refusal
 

@@ -162,6 +162,15 @@ def test_address_in_use_is_reported(cluster):
         cluster.start(detach=False)
 
 
+def test_stop_reaps_a_child_whose_spawn_was_interrupted(cluster):
+    cluster.start(detach=False)
+    handles = list(map(psutil.Process, get_pids(cluster)))
+    unrecorded_child = cluster._children.processes.pop()
+    cluster.stop()
+    assert not any(handle.is_running() for handle in handles)
+    unrecorded_child.wait()
+
+
 def test_other_directory_is_refused(tmp_path):
     with pytest.raises(InvalidInputError, match="not a cluster directory"):
         LocalCluster(tmp_path)

@@ -191,6 +191,21 @@ def test_commit_does_not_time_out_while_the_closing_waits_for_another_upload(las
         cluster.assert_result(job_id, holders)
 
 
+def test_repeated_upload_does_not_time_out_while_the_closing_waits_for_another_upload():
+    """Worker 3 is down, and only its report could complete the upload of c. The clients' timeout is 10 s."""
+    with start_recovery_cluster() as cluster:
+        job_id, cutoff_time = create_job(cluster)
+        cluster.workers[3].kill()
+        with cluster.block_links([cluster.client_machines["c"]], cluster.workers[:1]), delay_commits():
+            uploads = [start_upload(cluster, job_id, holder) for holder in "bc"]
+            advance_to(cluster, cutoff_time - 3)
+            for upload in uploads:
+                upload.cancel()
+            advance_to(cluster, cutoff_time + 1)
+        get_result(cluster, start_upload(cluster, job_id))
+        cluster.assert_result(job_id, "ab")
+
+
 @pytest.mark.parametrize("store", ["empty", "before the commit"])
 def test_committed_upload_needs_no_second_commit_after_a_loss_of_the_store(store):
     """The workers have copies of both of its states."""

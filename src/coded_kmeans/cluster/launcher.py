@@ -174,6 +174,9 @@ class LocalCluster:
 
             def are_reaped() -> bool:
                 self._reap_children()
+                for handle in filter(psutil.Process.is_running, handles):
+                    with suppress(psutil.TimeoutExpired):  # An interrupted `spawn` has not recorded its child.
+                        handle.wait(0)
                 return not any(handle.is_running() for handle in handles)
 
             # Only its parent can reap a process that another launcher started.

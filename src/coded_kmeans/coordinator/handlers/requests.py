@@ -10,6 +10,7 @@ from coded_kmeans.api.requests import (
     CoordinatorRequest,
     CreateJob,
     ExtendJob,
+    FindJob,
     LocateResult,
     ResultLocation,
 )
@@ -20,6 +21,7 @@ from coded_kmeans.api.upload_requests import (
     ListUploads,
     UploadPlan,
     UploadReceipt,
+    UploadRequest,
     ValidationPending,
     WithdrawUpload,
 )
@@ -105,7 +107,10 @@ class RequestHandler:
         may_follow_request = await _may_follow_delayed_request(self._context, peer, request)
         try:
             response = await self._answer_request(peer, request)
-        except UnavailableError:
+        except UnavailableError as error:
+            is_upload_step = peer.role == "holder" and isinstance(request, UploadRequest | FindJob)
+            if is_upload_step and isinstance(error, ClosingPendingError):  # The wait can exceed the client's timeout.
+                raise BusyError(str(error)) from error
             raise
         except CodedKMeansError:
             if job_id := _find_changed_job_id(request):
@@ -181,10 +186,7 @@ class RequestHandler:
             case "holder", BeginUpload() as upload:
                 return await self._uploads.begin_upload(peer.name, upload)
             case "holder", CommitUpload() as commit:
-                try:
-                    return await self._uploads.commit_upload(peer.name, commit)
-                except ClosingPendingError as error:  # The wait can exceed the client's timeout.
-                    raise BusyError(str(error)) from error
+                return await self._uploads.commit_upload(peer.name, commit)
             case "holder", ListUploads(job_id):
                 return list_own_uploads(await self._jobs.get_progress(job_id), peer)
             case "holder", WithdrawUpload() as withdrawal:
